@@ -1,0 +1,53 @@
+package org.branchgraph.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Each subcommand is a class of its own. */
+@Command(
+    name = "branchgraph",
+    description = "A distributed graph store with branches.",
+    version = "branchgraph 0.1.0",
+    mixinStandardHelpOptions = true,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      // Running a cluster.
+      CommandLine.HelpCommand.class,
+      // Working with graphs.
+
+      // Keeping and copying them.
+
+      // Measuring and testing.
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    var out = new PrintWriter(System.out, true, UTF_8);
+    var err = new PrintWriter(System.err, true, UTF_8);
+    System.exit(run(out, err, args));
+  }
+
+  /** Runs one command and returns its exit code: 0, 1 for a failure, or 2 for bad usage. */
+  public static int run(PrintWriter out, PrintWriter err, String... args) {
+    var errors = new Errors(args);
+    int code =
+        new CommandLine(new Main())
+            .setOut(out)
+            .setErr(err)
+            // An id may begin with '@', and so may a stamp.
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler(errors)
+            .setExecutionExceptionHandler(errors)
+            .execute(args);
+    out.flush();
+    err.flush();
+    return code;
+  }
+}

@@ -1,0 +1,60 @@
+package org.branchgraph.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.PrintWriter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * Every command's {@code @Mixin}: the result goes to standard output, progress to standard error.
+ */
+public final class Output {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(names = "--json", description = "Print the result as one JSON document.")
+  private boolean json;
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /**
+   * Prints the command's result; call it once.
+   *
+   * @param document a record, map or Jackson tree for {@code --json}; record components become
+   *     snake_case
+   * @param text the same for a person
+   */
+  public void result(Object document, String text) {
+    out().println(json ? toJson(document) : text.stripTrailing());
+  }
+
+  /** Says what is going on, without disturbing the result. */
+  public void progress(String message) {
+    err().println(message);
+  }
+
+  /** Standard output, for a result too large to build in memory. */
+  public PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+
+  public PrintWriter err() {
+    return command.commandLine().getErr();
+  }
+
+  static String toJson(Object document) {
+    try {
+      return new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .writerWithDefaultPrettyPrinter()
+          .writeValueAsString(document);
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException("cannot write " + document.getClass() + " as JSON", e);
+    }
+  }
+}
