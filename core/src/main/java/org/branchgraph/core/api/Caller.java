@@ -1,0 +1,43 @@
+package org.branchgraph.core.api;
+
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
+
+import org.branchgraph.core.catalog.Branch;
+
+/** Whose token a call came with. For a partner, the user is the name that its mirrors go under. */
+public record Caller(String user, Role role) {
+  /** The cluster's own jobs. */
+  public static final Caller SYSTEM = new Caller("", Role.ADMIN);
+
+  /** What a token may do. */
+  public enum Role {
+    READER,
+    WRITER,
+    ADMIN,
+    /** Another cluster, which may write its own mirrors and nothing else. */
+    PARTNER;
+
+    public boolean includes(Role needed) {
+      return this == ADMIN || this == needed || (this == WRITER && needed == READER);
+    }
+  }
+
+  public void require(Role needed) {
+    if (!role.includes(needed)) {
+      throw DENIED.because(
+          "this needs a token with the role %s, and that of '%s' has %s; ask an admin for one"
+              .formatted(needed, user, role));
+    }
+  }
+
+  public void requireWriterOf(Branch branch) {
+    require(Role.WRITER);
+    if (branch.getWritersCount() > 0
+        && !equals(SYSTEM)
+        && !branch.getWritersList().contains(user)) {
+      throw DENIED.because(
+          "branch '%s' is protected, and '%s' is not one of its writers; work on a fork of it"
+              .formatted(branch.getName(), user));
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package org.branchgraph.core.catalog;
+
+import com.google.protobuf.MessageLite;
+import java.util.function.Function;
+import org.branchgraph.core.runtime.Deadline;
+
+/** One lane's access to the catalog. */
+public interface Catalog {
+  /** This node's copy, which may lag. Never waits. */
+  CatalogView view();
+
+  /** Waits for a view with every update that was acknowledged before this call. */
+  CatalogView refresh(Deadline deadline);
+
+  /**
+   * Changes the catalog serializably. The body runs on a current view, and again whenever something
+   * that it read has changed meanwhile; it must not wait. When this returns, {@link #view} holds
+   * the change. A transient failure means that the change was not made; {@code OUTCOME_UNKNOWN},
+   * that it may have been.
+   */
+  <T> T update(Deadline deadline, Function<Update, T> body);
+
+  /** A change in the making. Reads through it are guarded, and do not see its own writes. */
+  interface Update extends CatalogView {
+    <R extends MessageLite> void put(Table<R> table, String key, R row);
+
+    void remove(Table<?> table, String key);
+
+    void raiseHorizon(long horizon);
+  }
+}

@@ -1,0 +1,39 @@
+package org.branchgraph.core.catalog;
+
+import com.google.protobuf.MessageLite;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog at one version. Immutable; the lookups by id and position are cheap. */
+public interface CatalogView {
+  long version();
+
+  <R extends MessageLite> @Nullable R get(Table<R> table, String key);
+
+  /** The rows whose keys start with the prefix. */
+  <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix);
+
+  /** The branch with this id, deleted or not. */
+  @Nullable Branch branch(int id);
+
+  /** The live branch with this name. */
+  @Nullable Branch branchNamed(String name);
+
+  @Nullable Shard shard(int id);
+
+  /** Shards cover every position from 0 up, once. */
+  Shard shardAt(long position);
+
+  /** The shards that hold any of a layer, in order of position. */
+  List<Shard> shardsOf(int layer);
+
+  /** The address on which the node with this peer address serves clients. */
+  @Nullable String clientAddress(String node);
+
+  /** Retention, as a difference of stamps. */
+  long retention();
+
+  /** Versions that are visible only below this stamp, and at no pin or fork, may be gone. */
+  long horizon();
+}

@@ -1,0 +1,159 @@
+package org.branchgraph.core.net;
+
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.protobuf.MessageLite;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+
+/** One lane's end of the calls between lanes. Calls within a node are not serialized. */
+public final class Rpc {
+  private static final long EXPIRY_CHECK_MILLIS = 25;
+
+  /** Runs in a fiber of its own. A {@link Failure} that it throws reaches the caller. */
+  @FunctionalInterface
+  public interface Handler<Q, R> {
+    R handle(int slot, Q request);
+  }
+
+  private record Service<Q extends MessageLite, R extends MessageLite>(
+      Method<Q, R> method, Handler<Q, R> handler) {
+    R handle(int slot, byte[] frame) {
+      return handler.handle(slot, Protos.parse(method.request(), frame, Frame.BYTES));
+    }
+  }
+
+  private record Call<R extends MessageLite>(
+      String node, Method<?, R> method, long deadlineNanos, Promise<R> result) {
+    void complete(byte[] frame) {
+      result.complete(Protos.parse(method.reply(), frame, Frame.BYTES));
+    }
+  }
+
+  private final Network network;
+  private final Lane lane;
+  private final int laneIndex;
+  private final IntFunction<Rpc> localEndpoints;
+  private final Map<Integer, Service<?, ?>> services = new HashMap<>();
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private long lastCall;
+  private boolean expiryCheckDue;
+
+  Rpc(Network network, Lane lane, int laneIndex, IntFunction<Rpc> localEndpoints) {
+    this.network = network;
+    this.lane = lane;
+    this.laneIndex = laneIndex;
+    this.localEndpoints = localEndpoints;
+    // A late answer to a call made before a restart must match no new call.
+    lastCall = lane.random().nextLong();
+  }
+
+  public Lane lane() {
+    return lane;
+  }
+
+  public String self() {
+    return network.self();
+  }
+
+  public <Q extends MessageLite, R extends MessageLite> void serve(
+      Method<Q, R> method, Handler<Q, R> handler) {
+    Object earlier = services.put(method.id(), new Service<>(method, handler));
+    Invariants.check(earlier == null, "one handler for " + method.name());
+  }
+
+  /** Sends the request once. Fails with {@code NO_REPLY} if no answer comes by the deadline. */
+  public <Q extends MessageLite, R extends MessageLite> Promise<R> call(
+      String node, int slot, Method<Q, R> method, Q request, Deadline deadline) {
+    Promise<R> result = new Promise<>();
+    long id = ++lastCall;
+    calls.put(id, new Call<>(node, method, deadline.nanos(), result));
+    checkExpirySoon();
+    if (node.equals(self())) {
+      Rpc target = localEndpoints.apply(slot);
+      lane.on(target.lane, () -> target.handle(method, slot, request))
+          .onDone(
+              done -> {
+                calls.remove(id);
+                result.follow(done);
+              });
+    } else {
+      network.send(node, new Frame(Frame.REQUEST, laneIndex, id, method.id(), slot).with(request));
+    }
+    return result;
+  }
+
+  @SuppressWarnings("unchecked") // The service was registered under this very method.
+  private <Q extends MessageLite, R extends MessageLite> R handle(
+      Method<Q, R> method, int slot, Q request) {
+    return ((Service<Q, R>) service(method.id())).handler().handle(slot, request);
+  }
+
+  private Service<?, ?> service(int method) {
+    Service<?, ?> service = services.get(method);
+    if (service == null) {
+      throw UNAVAILABLE.because("node " + self() + " does not serve that call");
+    }
+    return service;
+  }
+
+  void answer(String node, Frame header, byte[] frame) {
+    lane.<MessageLite>spawn(() -> service(header.code()).handle(header.slot(), frame))
+        .onDone(
+            done -> {
+              Failure failure = done.failure();
+              network.send(
+                  node, failure == null ? header.reply(done.await()) : header.reply(failure));
+            });
+  }
+
+  void answered(Frame header, byte[] frame) {
+    Call<?> call = calls.remove(header.call());
+    if (call == null) {
+      return;
+    }
+    if (header.type() == Frame.REPLY) {
+      call.complete(frame);
+    } else {
+      call.result().fail(header.failure(frame));
+    }
+  }
+
+  void lost(String node) {
+    giveUp(call -> call.node().equals(node));
+  }
+
+  /** One timer serves all calls, since nearly all of them are answered in time. */
+  private void checkExpirySoon() {
+    if (expiryCheckDue || calls.isEmpty()) {
+      return;
+    }
+    expiryCheckDue = true;
+    lane.schedule(
+        EXPIRY_CHECK_MILLIS,
+        () -> {
+          expiryCheckDue = false;
+          long now = lane.nanos();
+          giveUp(call -> call.deadlineNanos() - now <= 0);
+          checkExpirySoon();
+        });
+  }
+
+  private void giveUp(Predicate<Call<?>> hopeless) {
+    List<Call<?>> ended = calls.values().stream().filter(hopeless).toList();
+    if (!ended.isEmpty()) {
+      calls.values().removeIf(hopeless);
+      ended.forEach(call -> call.result().fail(NO_REPLY.because("no answer from " + call.node())));
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package org.branchgraph.core.runtime;
+
+/** The cluster's time, as a stamp. It affects freshness, never isolation. Any thread may ask. */
+@FunctionalInterface
+public interface Clock {
+  long now();
+}

@@ -1,0 +1,29 @@
+package org.branchgraph.core.runtime;
+
+/** The time by which a caller wants an answer. */
+public record Deadline(Lane lane, long nanos) {
+  private static final long LONGEST_PAUSE_MILLIS = 100;
+
+  public long millisLeft() {
+    return Math.max(0, (nanos - lane.nanos()) / 1_000_000);
+  }
+
+  public boolean passed() {
+    return millisLeft() == 0;
+  }
+
+  /** This deadline, or the given time from now if that comes sooner. */
+  public Deadline within(long millis) {
+    return millis < millisLeft() ? lane.deadline(millis) : this;
+  }
+
+  /** Pauses before another try, longer for later ones; throws the cause if time has run out. */
+  public void backOff(int tries, Failure cause) {
+    long longest = Math.min(LONGEST_PAUSE_MILLIS, 1L << Math.min(tries, 10));
+    long pause = 1 + lane.random().nextLong(longest);
+    if (pause >= millisLeft()) {
+      throw cause;
+    }
+    lane.sleep(pause);
+  }
+}

@@ -1,0 +1,6 @@
+package org.branchgraph.core.runtime;
+
+/** The result of work that has none. */
+public enum Done {
+  DONE
+}

@@ -1,0 +1,62 @@
+package org.branchgraph.core.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** An event loop. Only {@link #execute} and {@link #nanos} may be called from other threads. */
+public interface Lane extends Executor {
+  /** Queues a task. Tasks from one thread run in order. One that throws stops the node. */
+  @Override
+  void execute(Runnable task);
+
+  void schedule(long delayMillis, Runnable task);
+
+  /** Monotonic time, comparable among the lanes of one node. */
+  long nanos();
+
+  RandomGenerator random();
+
+  /** Runs slow work on a worker thread. The work must not touch this lane's state, or await. */
+  <T> Promise<T> offload(Supplier<T> work);
+
+  /** Records a bug that spoiled one request or job, but no stored state. */
+  void report(RuntimeException bug);
+
+  /** Starts a fiber, which runs at once, up to its first wait. */
+  default <T> Promise<T> spawn(Supplier<T> body) {
+    return Fiber.start(this, body);
+  }
+
+  /** Starts a fiber that has no result. */
+  default Promise<Done> start(Runnable body) {
+    return spawn(
+        () -> {
+          body.run();
+          return Done.DONE;
+        });
+  }
+
+  /** Runs a job again and again, with a pause after each run, whether or not that failed. */
+  default void every(long pauseMillis, Runnable job) {
+    schedule(pauseMillis, () -> start(job).onDone(unused -> every(pauseMillis, job)));
+  }
+
+  /** Suspends the calling fiber. */
+  default void sleep(long millis) {
+    Promise<Done> woken = new Promise<>();
+    schedule(millis, () -> woken.complete(Done.DONE));
+    woken.await();
+  }
+
+  /** Runs a fiber on another lane of this node, and delivers its result on this one. */
+  default <T> Promise<T> on(Lane other, Supplier<T> body) {
+    Promise<T> result = new Promise<>();
+    other.execute(() -> other.spawn(body).onDone(done -> execute(() -> result.follow(done))));
+    return result;
+  }
+
+  default Deadline deadline(long millis) {
+    return new Deadline(this, nanos() + millis * 1_000_000);
+  }
+}

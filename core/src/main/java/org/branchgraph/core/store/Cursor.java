@@ -1,0 +1,18 @@
+package org.branchgraph.core.store;
+
+/** Walks forward through a key range. Do not keep one open across an await. */
+public interface Cursor extends AutoCloseable {
+  boolean valid();
+
+  byte[] key();
+
+  byte[] value();
+
+  void next();
+
+  /** Moves to the first key at or after this one, which must not lie before the range. */
+  void seek(byte[] key);
+
+  @Override
+  void close();
+}

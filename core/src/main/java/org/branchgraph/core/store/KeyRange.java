@@ -1,0 +1,24 @@
+package org.branchgraph.core.store;
+
+import java.nio.ByteBuffer;
+
+/** The keys of a column from one, inclusive, to another, exclusive, in unsigned byte order. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and too hot to copy.
+public record KeyRange(Column column, byte[] from, byte[] to) {
+  /** The group id under which a node keeps what is its own and not replicated. */
+  public static final int NODE_GROUP = Integer.MAX_VALUE - 1;
+
+  public static KeyRange ofGroup(int group) {
+    return new KeyRange(
+        Column.META,
+        ByteBuffer.allocate(4).putInt(group).array(),
+        ByteBuffer.allocate(4).putInt(group + 1).array());
+  }
+
+  public static KeyRange ofPositions(Column column, long from, long to) {
+    return new KeyRange(
+        column,
+        ByteBuffer.allocate(8).putLong(from).array(),
+        ByteBuffer.allocate(8).putLong(to).array());
+  }
+}

@@ -1,0 +1,26 @@
+package org.branchgraph.core.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's ordered store, shared by all its replicas. Thread-safe. Writes are not durable until a
+ * flush: a crash loses the newest batches, whole and in order, and the replicated logs replay them.
+ * A disk error or a bad checksum is thrown as {@link java.io.IOError}, which stops the node.
+ */
+public interface Store {
+  byte @Nullable [] get(Column column, byte[] key);
+
+  /** Opens a cursor on the first key of the range. It sees the store as of this call. */
+  Cursor scan(KeyRange range);
+
+  /** Applies the batch atomically. */
+  void write(Batch batch);
+
+  /** Makes every earlier write durable. Slow. */
+  void flush();
+
+  long approximateBytes(KeyRange range);
+
+  /** Gives back the disk space of what was deleted in the range. Slow. */
+  void reclaim(KeyRange range);
+}
