@@ -1,0 +1,162 @@
+package org.branchgraph.server;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A node's folder, held by one process at a time.
+ *
+ * <pre>
+ * lock              locked while a node runs
+ * node.properties   the format, and the address of the node that the data belongs to
+ * data/store/       the store
+ * data/log/         the replicated logs
+ * data/damaged      present once a checksum has failed
+ * damaged-*         data that was set aside for that reason; kept for the operator
+ * </pre>
+ */
+final class DataFolder implements AutoCloseable {
+  private static final String FORMAT = "1";
+  private static final String DESCRIPTION = "node.properties";
+  private static final Set<String> PRESENT_BEFORE_FIRST_START =
+      Set.of("lock", "lost+found", DESCRIPTION + ".new");
+
+  /** A process that was just killed holds its lock for a moment longer. */
+  private static final int LOCK_TRIES = 20;
+
+  private static final Duration LOCK_PAUSE = Duration.ofMillis(100);
+
+  private final Path dir;
+  private final FileChannel lock;
+
+  private DataFolder(Path dir, FileChannel lock) {
+    this.dir = dir;
+    this.lock = lock;
+  }
+
+  /** Opens the folder of the node with this peer address, or makes one. */
+  static DataFolder open(Path dir, String address) throws IOException {
+    Files.createDirectories(dir);
+    refuseForeignFiles(dir);
+    var folder = new DataFolder(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
+    try {
+      folder.acquire();
+      folder.describeOrCheck(address);
+      folder.prepareData();
+      return folder;
+    } catch (IOException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  Path store() {
+    return data().resolve("store");
+  }
+
+  Path log() {
+    return data().resolve("log");
+  }
+
+  Path nativeLibraries() {
+    return dir.resolve("native");
+  }
+
+  /** Makes the next start set the data aside, so that the node refills from its peers. */
+  void markDamaged(String cause) throws IOException {
+    Files.writeString(damageMark(), cause + "\n", CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+    sync(data());
+  }
+
+  private static void refuseForeignFiles(Path dir) throws IOException {
+    if (Files.exists(dir.resolve(DESCRIPTION))) {
+      return;
+    }
+    try (Stream<Path> files = Files.list(dir)) {
+      if (!files.allMatch(f -> PRESENT_BEFORE_FIRST_START.contains(f.getFileName().toString()))) {
+        throw new IOException(dir + " is neither empty nor a node's folder; give --dir a new one");
+      }
+    }
+  }
+
+  private void acquire() throws IOException {
+    for (int tries = 1; lock.tryLock() == null; tries++) {
+      if (tries == LOCK_TRIES) {
+        throw new IOException("another node is running in " + dir + "; stop it first");
+      }
+      Uninterruptibles.sleepUninterruptibly(LOCK_PAUSE);
+    }
+  }
+
+  private void describeOrCheck(String address) throws IOException {
+    Path file = dir.resolve(DESCRIPTION);
+    if (!Files.exists(file)) {
+      Path partial = dir.resolve(DESCRIPTION + ".new");
+      String text = "format=%s\naddress=%s\n".formatted(FORMAT, address);
+      Files.writeString(partial, text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+      Files.move(partial, file, ATOMIC_MOVE);
+    }
+    Properties description = new Properties();
+    try (Reader in = Files.newBufferedReader(file)) {
+      description.load(in);
+    }
+    if (!FORMAT.equals(description.getProperty("format"))) {
+      throw new IOException(
+          "%s has format %s, and this release knows only format %s; run the release that wrote it"
+              .formatted(dir, description.getProperty("format"), FORMAT));
+    }
+    if (!address.equals(description.getProperty("address"))) {
+      throw new IOException(
+          "%s belongs to the node with peer address %s, not %s; use that address or a new folder"
+              .formatted(dir, description.getProperty("address"), address));
+    }
+  }
+
+  private void prepareData() throws IOException {
+    if (Files.exists(damageMark())) {
+      // One rename takes the store and the logs together; neither is of use without the other.
+      Files.move(data(), dir.resolve("damaged-" + System.currentTimeMillis()), ATOMIC_MOVE);
+    }
+    Files.createDirectories(
+        data(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Files.createDirectories(store());
+    Files.createDirectories(log());
+    sync(data());
+    sync(dir);
+    sync(dir.resolve(".."));
+  }
+
+  private Path data() {
+    return dir.resolve("data");
+  }
+
+  private Path damageMark() {
+    return data().resolve("damaged");
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,74 @@
+package org.branchgraph.server.lane;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+
+/**
+ * A node's lanes and the workers that they share. What a task or a worker throws reaches the
+ * process's handler of uncaught exceptions.
+ */
+public final class Lanes implements AutoCloseable {
+  /** Beyond one a core, because some offloaded work only waits for the disk. */
+  private static final int SPARE_WORKERS = 4;
+
+  private final List<ThreadLane> lanes = new ArrayList<>();
+  private final ThreadPoolExecutor workers;
+
+  /** Makes the lanes, which queue their tasks until {@link #start}. */
+  public Lanes(int count, int cores) {
+    int threads = cores + SPARE_WORKERS;
+    workers =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("worker-", 0).daemon().factory());
+    workers.allowCoreThreadTimeOut(true);
+    SecureRandom seeds = new SecureRandom();
+    for (int i = 0; i < count; i++) {
+      lanes.add(new ThreadLane("lane-" + i, seeds.nextLong(), workers));
+    }
+  }
+
+  /** Runs a fiber on a lane, for a caller that is on no lane. */
+  public static <T> CompletableFuture<T> submit(Lane lane, Supplier<T> body) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    lane.execute(
+        () ->
+            lane.spawn(body)
+                .onDone(
+                    done -> {
+                      Failure failure = done.failure();
+                      if (failure == null) {
+                        result.complete(done.await());
+                      } else {
+                        result.completeExceptionally(failure);
+                      }
+                    }));
+    return result;
+  }
+
+  public List<Lane> all() {
+    return List.copyOf(lanes);
+  }
+
+  public void start() {
+    lanes.forEach(ThreadLane::start);
+  }
+
+  @Override
+  public void close() {
+    lanes.forEach(ThreadLane::stop);
+    workers.shutdown();
+  }
+}

@@ -1,0 +1,84 @@
+package org.branchgraph.server.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LanesTest {
+  private final Lanes lanes = new Lanes(2, 2);
+  private final Lane lane = lanes.all().get(0);
+  private final Lane other = lanes.all().get(1);
+
+  @BeforeEach
+  void start() {
+    lanes.start();
+  }
+
+  @AfterEach
+  void stop() {
+    lanes.close();
+  }
+
+  @Test
+  void runsOneThreadsTasksInOrder() {
+    List<Integer> expected = IntStream.range(0, 10_000).boxed().toList();
+    List<Integer> seen = new ArrayList<>();
+    expected.forEach(i -> lane.execute(() -> seen.add(i)));
+    assertThat(Lanes.submit(lane, () -> seen).join()).isEqualTo(expected);
+  }
+
+  @Test
+  void losesNoWakeUp() {
+    int rounds = 20_000;
+    CompletableFuture<Integer> sum =
+        Lanes.submit(lane, () -> IntStream.range(0, rounds).map(i -> askOther()).sum());
+    assertThat(sum.join()).isEqualTo(rounds);
+  }
+
+  private int askOther() {
+    return lane.on(other, () -> 1).await();
+  }
+
+  @Test
+  void timersFireNoEarlierThanAskedThoughTheLaneIsBusy() {
+    lane.execute(this::spin);
+    CompletableFuture<Long> slept =
+        Lanes.submit(
+            lane,
+            () -> {
+              long start = lane.nanos();
+              lane.sleep(20);
+              return lane.nanos() - start;
+            });
+    assertThat(slept.join()).isGreaterThanOrEqualTo(20_000_000);
+  }
+
+  private void spin() {
+    lane.execute(this::spin);
+  }
+
+  @Test
+  void offloadedWorkHandsBackItsFailure() {
+    Failure refusal = Failure.Kind.EXPIRED.because("too old");
+    CompletableFuture<Failure> met =
+        Lanes.submit(
+            lane,
+            () ->
+                lane.offload(
+                        () -> {
+                          throw refusal;
+                        })
+                    .settle());
+    assertThat((Object) met.join()).isSameAs(refusal);
+  }
+}

@@ -1,0 +1,186 @@
+package org.branchgraph.storage;
+
+import java.io.IOError;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The {@link Store} of a real node. */
+public final class RocksStore implements Store, AutoCloseable {
+  private final Tuning tuning;
+  private final RocksDB db;
+  private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
+  private final BatchEncoder encoder;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions onePosition = new ReadOptions().setPrefixSameAsStart(true);
+
+  private RocksStore(Tuning tuning, RocksDB db, List<ColumnFamilyHandle> handles) {
+    this.tuning = tuning;
+    this.db = db;
+    for (int i = 0; i < handles.size(); i++) {
+      families.put(Tuning.COLUMNS.get(i), handles.get(i));
+    }
+    encoder = new BatchEncoder(column -> family(column).getID());
+  }
+
+  /**
+   * Opens the store in a folder, or creates it there.
+   *
+   * @param memoryBytes for write buffers and caches together
+   * @param cores how many the node may use
+   */
+  public static RocksStore open(Path dir, long memoryBytes, int cores) {
+    RocksDB.loadLibrary();
+    Tuning tuning = new Tuning(memoryBytes, cores);
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      RocksDB db = RocksDB.open(tuning.database(), dir.toString(), tuning.columns(), handles);
+      return new RocksStore(tuning, db, handles);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw new IOError(e);
+    }
+  }
+
+  /** Whether the error says that stored bytes are wrong, as opposed to the disk being unusable. */
+  public static boolean isCorruption(Throwable error) {
+    return error instanceof RocksDBException e
+        && e.getStatus() != null
+        && e.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  @Override
+  public byte @Nullable [] get(Column column, byte[] key) {
+    try {
+      return db.get(family(column), key);
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  @Override
+  public Cursor scan(KeyRange range) {
+    ColumnFamilyHandle family = family(range.column());
+    if (Tuning.liesInOnePosition(range)) {
+      return new RocksCursor(db.newIterator(family, onePosition), range, () -> {});
+    }
+    // The bound keeps RocksDB from wading through deleted keys beyond the range.
+    Slice bound = new Slice(range.to());
+    ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setIterateUpperBound(bound);
+    return new RocksCursor(
+        db.newIterator(family, options),
+        range,
+        () -> {
+          options.close();
+          bound.close();
+        });
+  }
+
+  @Override
+  public void write(Batch batch) {
+    if (batch.changes().isEmpty()) {
+      return;
+    }
+    try (WriteBatch encoded = new WriteBatch(encoder.encode(batch))) {
+      db.write(unlogged, encoded);
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  @Override
+  public void flush() {
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      db.flush(options, List.copyOf(families.values()));
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  @Override
+  public long approximateBytes(KeyRange range) {
+    ColumnFamilyHandle family = family(range.column());
+    try (Slice from = new Slice(range.from());
+        Slice to = new Slice(range.to())) {
+      List<Range> ranges = List.of(new Range(from, to));
+      long files = db.getApproximateSizes(family, ranges, SizeApproximationFlag.INCLUDE_FILES)[0];
+      long buffered = db.getApproximateMemTableStats(family, ranges.getFirst()).size;
+      return buffered + files + blobShare(family, files);
+    }
+  }
+
+  /** Blob files are not ordered by key, so a range is given its share of the keys' files. */
+  private long blobShare(ColumnFamilyHandle family, long rangeFileBytes) {
+    double share = rangeFileBytes / Math.max(1.0, property(family, "live-sst-files-size"));
+    return (long) (Math.min(1, share) * property(family, "live-blob-file-size"));
+  }
+
+  @Override
+  public void reclaim(KeyRange range) {
+    try (CompactRangeOptions options =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      db.compactRange(family(range.column()), range.from(), range.to(), options);
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  /** The size of the store's files. */
+  public long diskBytes() {
+    return sum("total-sst-files-size") + sum("total-blob-file-size");
+  }
+
+  /** How much compaction has yet to rewrite; if this keeps growing, the disk is too slow. */
+  public long compactionDebtBytes() {
+    return sum("estimate-pending-compaction-bytes");
+  }
+
+  private long sum(String property) {
+    return families.values().stream().mapToLong(family -> property(family, property)).sum();
+  }
+
+  private long property(ColumnFamilyHandle family, String name) {
+    try {
+      return db.getLongProperty(family, "rocksdb." + name);
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  private ColumnFamilyHandle family(Column column) {
+    return Objects.requireNonNull(families.get(column));
+  }
+
+  /** Drops what was not flushed, as a crash does. Nothing may be using the store. */
+  @Override
+  public void close() {
+    db.close();
+    unlogged.close();
+    onePosition.close();
+    tuning.close();
+  }
+}

@@ -1,0 +1,138 @@
+package org.branchgraph.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+
+/** RocksDB's options, and the native objects behind them. */
+final class Tuning implements AutoCloseable {
+  /** In the order of their families. RocksDB demands a default family, which serves as META. */
+  static final List<Column> COLUMNS = List.of(Column.META, Column.GRAPH, Column.CONTENT);
+
+  private static final int POSITION_BYTES = Long.BYTES;
+  private static final long MIB = 1 << 20;
+  private static final int BUFFERS_PER_COLUMN = 4;
+
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final int cores;
+  private final long bufferBytes;
+  private final Cache cache;
+
+  Tuning(long memoryBytes, int cores) {
+    this.cores = cores;
+    // The columns flush together, so usually two buffers each exist, and not all of them full.
+    bufferBytes = Math.clamp(memoryBytes / 12, 2 * MIB, 128 * MIB);
+    long cacheBytes = Math.max(4 * MIB, memoryBytes - 6 * bufferBytes);
+    cache = own(new LRUCache(cacheBytes, -1, false, 0.5));
+  }
+
+  /** Whether the filters on positions can answer for the whole range. */
+  static boolean liesInOnePosition(KeyRange range) {
+    byte[] from = range.from();
+    byte[] to = range.to();
+    if (range.column() != Column.GRAPH
+        || from.length < POSITION_BYTES
+        || to.length < POSITION_BYTES) {
+      return false;
+    }
+    return Arrays.equals(from, 0, POSITION_BYTES, to, 0, POSITION_BYTES)
+        || (to.length == POSITION_BYTES
+            && ByteBuffer.wrap(to).getLong() == ByteBuffer.wrap(from).getLong() + 1);
+  }
+
+  DBOptions database() {
+    return own(new DBOptions())
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        .setAtomicFlush(true)
+        .setAvoidFlushDuringShutdown(true)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxBackgroundJobs(Math.clamp(cores, 2, 8))
+        .setMaxFileOpeningThreads(Math.clamp(cores, 1, 8))
+        // Spinning would take time from the lanes, which have the cores' best use.
+        .setEnableWriteThreadAdaptiveYield(false)
+        // Steady writeback keeps a large flush from holding up the log's fsync.
+        .setBytesPerSync(MIB)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setMaxLogFileSize(16 * MIB)
+        .setKeepLogFileNum(3);
+  }
+
+  List<ColumnFamilyDescriptor> columns() {
+    return COLUMNS.stream().map(this::describe).toList();
+  }
+
+  private ColumnFamilyDescriptor describe(Column column) {
+    return switch (column) {
+      case META -> family("default", common(table()));
+      case GRAPH ->
+          family(
+              "graph",
+              common(table().setWholeKeyFiltering(false))
+                  .useFixedLengthPrefixExtractor(POSITION_BYTES)
+                  .setMemtablePrefixBloomSizeRatio(0.02));
+      case CONTENT ->
+          family(
+              "content",
+              common(table())
+                  .setEnableBlobFiles(true)
+                  .setMinBlobSize(512)
+                  .setBlobFileSize(64 * MIB)
+                  .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                  .setEnableBlobGarbageCollection(true)
+                  .setBlobGarbageCollectionForceThreshold(0.5));
+    };
+  }
+
+  private static ColumnFamilyDescriptor family(String name, ColumnFamilyOptions options) {
+    return new ColumnFamilyDescriptor(name.getBytes(UTF_8), options);
+  }
+
+  private ColumnFamilyOptions common(BlockBasedTableConfig table) {
+    return own(new ColumnFamilyOptions())
+        .setTableFormatConfig(table)
+        .setWriteBufferSize(bufferBytes)
+        .setMaxWriteBufferNumber(BUFFERS_PER_COLUMN)
+        .setMaxBytesForLevelBase(Math.max(64 * MIB, 4 * bufferBytes))
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // A stalled write blocks a whole lane, which is worse than slower reads.
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(80);
+  }
+
+  private BlockBasedTableConfig table() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setFilterPolicy(own(new BloomFilter(10)))
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private <T extends AbstractNativeReference> T own(T object) {
+    owned.add(object);
+    return object;
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,188 @@
+package org.branchgraph.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+  private final Random random = new Random(1);
+  @TempDir Path dir;
+
+  @Test
+  void behavesAsSortedMaps() {
+    Map<Column, NavigableMap<byte[], byte[]>> model = new EnumMap<>(Column.class);
+    try (RocksStore store = open()) {
+      for (int step = 0; step < 5_000; step++) {
+        Column column = Column.values()[random.nextInt(3)];
+        var expected = model.computeIfAbsent(column, c -> new TreeMap<>(Arrays::compareUnsigned));
+        changeBoth(store, column, expected);
+        if (step % 700 == 0) {
+          store.flush();
+        }
+        byte[] key = randomKey();
+        assertThat(store.get(column, key)).isEqualTo(expected.get(key));
+        compareScan(store, randomRange(column), expected);
+      }
+    }
+  }
+
+  @Test
+  void crashKeepsAPrefixOfWholeBatches() {
+    int flushed = 100;
+    try (RocksStore store = open()) {
+      // The content overflows its write buffer many times; the counter never would by itself.
+      for (int i = 0; i < 2_000; i++) {
+        Batch batch = new Batch();
+        batch.put(Column.CONTENT, position(i), bytes(8_000));
+        batch.put(Column.META, position(0), position(i));
+        store.write(batch);
+        if (i == flushed) {
+          store.flush();
+        }
+      }
+    }
+    try (RocksStore store = open()) {
+      long last = ByteBuffer.wrap(store.get(Column.META, position(0))).getLong();
+      assertThat(last).isGreaterThanOrEqualTo(flushed);
+      assertThat(store.get(Column.CONTENT, position(last))).isNotNull();
+      assertThat(store.get(Column.CONTENT, position(last + 1))).isNull();
+    }
+  }
+
+  @Test
+  void countsContentAndGivesItsSpaceBack() {
+    KeyRange all = KeyRange.ofPositions(Column.CONTENT, 0, 1_000);
+    try (RocksStore store = open()) {
+      fill(store, Column.CONTENT, 10_000);
+      assertThat(store.approximateBytes(all)).isBetween(5_000_000L, 15_000_000L);
+
+      Batch clear = new Batch();
+      clear.clear(all);
+      store.write(clear);
+      store.reclaim(all);
+      assertThat(store.diskBytes()).isLessThan(1_000_000L);
+    }
+  }
+
+  @Test
+  void damagedFileIsAnErrorAndNotAShortScan() throws IOException {
+    try (RocksStore store = open()) {
+      fill(store, Column.GRAPH, 100);
+    }
+    try (Stream<Path> files = Files.list(dir)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findAny().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(table, bytes);
+    }
+    try (RocksStore store = open();
+        Cursor cursor = store.scan(KeyRange.ofPositions(Column.GRAPH, 0, 1_000))) {
+      assertThatThrownBy(
+              () -> {
+                while (cursor.valid()) {
+                  cursor.next();
+                }
+              })
+          .isInstanceOf(IOError.class)
+          .cause()
+          .matches(RocksStore::isCorruption);
+    }
+  }
+
+  private RocksStore open() {
+    return RocksStore.open(dir, 16 << 20, 2);
+  }
+
+  private void fill(RocksStore store, Column column, int valueBytes) {
+    Batch batch = new Batch();
+    for (int i = 0; i < 1_000; i++) {
+      batch.put(column, position(i), bytes(valueBytes));
+    }
+    store.write(batch);
+    store.flush();
+  }
+
+  private void changeBoth(RocksStore store, Column column, NavigableMap<byte[], byte[]> expected) {
+    Batch batch = new Batch();
+    for (int i = random.nextInt(4); i > 0; i--) {
+      int kind = random.nextInt(100);
+      byte[] key = randomKey();
+      if (kind == 0) {
+        KeyRange range = randomRange(column);
+        batch.clear(range);
+        expected.subMap(range.from(), range.to()).clear();
+      } else if (kind < 30) {
+        batch.delete(column, key);
+        expected.remove(key);
+      } else {
+        byte[] value = bytes(random.nextInt(1_000));
+        batch.put(column, key, value);
+        expected.put(key, value);
+      }
+    }
+    store.write(batch);
+  }
+
+  private void compareScan(RocksStore store, KeyRange range, NavigableMap<byte[], byte[]> all) {
+    var expected = all.subMap(range.from(), true, range.to(), false);
+    try (Cursor cursor = store.scan(range)) {
+      for (var entry = expected.firstEntry(); entry != null; ) {
+        assertThat(cursor.key()).isEqualTo(entry.getKey());
+        assertThat(cursor.value()).isEqualTo(entry.getValue());
+        byte[] target = randomKey();
+        if (random.nextInt(8) == 0 && Arrays.compareUnsigned(target, entry.getKey()) > 0) {
+          cursor.seek(target);
+          entry = expected.ceilingEntry(target);
+        } else {
+          cursor.next();
+          entry = expected.higherEntry(entry.getKey());
+        }
+      }
+      assertThat(cursor.valid()).isFalse();
+    }
+  }
+
+  private KeyRange randomRange(Column column) {
+    byte[] a = randomKey();
+    byte[] b = randomKey();
+    return Arrays.compareUnsigned(a, b) <= 0
+        ? new KeyRange(column, a, b)
+        : new KeyRange(column, b, a);
+  }
+
+  /** Few positions, so that ranges within one, up to the next and across several all occur. */
+  private byte[] randomKey() {
+    byte[] position = position(random.nextInt(6));
+    return random.nextInt(4) == 0
+        ? position
+        : ByteBuffer.allocate(9).put(position).put((byte) (8 * random.nextInt(32))).array();
+  }
+
+  private static byte[] position(long position) {
+    return ByteBuffer.allocate(8).putLong(position).array();
+  }
+
+  private byte[] bytes(int count) {
+    byte[] bytes = new byte[count];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+}
