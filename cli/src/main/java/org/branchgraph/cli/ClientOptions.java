@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.branchgraph.client.Database;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,6 +16,11 @@ public final class ClientOptions {
           "The cluster's client.json. Default: $BRANCHGRAPH_CONFIG, else that of the local cluster"
               + " last started by `up`.")
   private @Nullable Path config;
+
+  /** Connects to the cluster; close the result. */
+  public Database connect() throws IOException {
+    return Database.connect(configFile());
+  }
 
   /** Returns the client.json to use, which exists. */
   public Path configFile() throws IOException {

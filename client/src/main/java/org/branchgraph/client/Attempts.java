@@ -1,0 +1,66 @@
+package org.branchgraph.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One call's way from node to node: where to try next, how long to wait, and when to give up. */
+final class Attempts {
+  /** A refusal that took this long suggests a node without a majority, not a busy one. */
+  private static final long SLOW = MILLISECONDS.toNanos(500);
+
+  /** Too little time for another attempt. */
+  private static final long RESERVE = MILLISECONDS.toNanos(150);
+
+  private final Nodes nodes;
+  private final long deadline;
+  private @Nullable Node failedNode;
+  private long startedAt;
+  private int failures;
+
+  Attempts(Nodes nodes, long deadline) {
+    this.nodes = nodes;
+    this.deadline = deadline;
+  }
+
+  long deadline() {
+    return deadline;
+  }
+
+  int failures() {
+    return failures;
+  }
+
+  Node next(String hint) {
+    startedAt = System.nanoTime();
+    return nodes.choose(hint, failedNode);
+  }
+
+  /** The deadline of an attempt that could be repeated: the first leaves time for other nodes. */
+  long attemptDeadline() {
+    return failures == 0 && nodes.hasSeveral() ? share(1, 4) : deadline;
+  }
+
+  /** The moment at which this share of the remaining time is over. */
+  long share(int numerator, int denominator) {
+    long now = System.nanoTime();
+    return now + (deadline - now) / denominator * numerator;
+  }
+
+  /** Notes a failed attempt, and returns whether there is time for another. */
+  boolean failed(Node node) {
+    long now = System.nanoTime();
+    failures++;
+    failedNode = node;
+    if (startedAt != 0 && now - startedAt > SLOW) {
+      node.shun();
+    }
+    return deadline - now > RESERVE;
+  }
+
+  /** Completes when the next attempt may start. The first change of node is immediate. */
+  CompletableFuture<Boolean> pause() {
+    return failures <= 1 ? CompletableFuture.completedFuture(true) : Futures.backoff(failures);
+  }
+}

@@ -1,0 +1,214 @@
+package org.branchgraph.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** A branch of the graph. May be shared between threads. */
+public final class Branch {
+  private final Database database;
+  private final BranchInfo info;
+  private final Route route;
+
+  Branch(Database database, BranchInfo info, Route route) {
+    this.database = database;
+    this.info = info;
+    this.route = route;
+  }
+
+  public String name() {
+    return info.getName();
+  }
+
+  /** Names the branch on the wire. A later branch of the same name has another id. */
+  public int id() {
+    return info.getId();
+  }
+
+  /** The name of the branch that this one was forked from. */
+  public Optional<String> parent() {
+    return Optional.of(info.getParent()).filter(name -> !name.isEmpty());
+  }
+
+  /** The parent's stamp that this branch began with, or 0 if it is no fork. */
+  public long forkedAt() {
+    return info.getForkedAt();
+  }
+
+  /** All that was known of the branch when this object was made. */
+  public BranchInfo info() {
+    return info;
+  }
+
+  /** Begins a transaction. Nothing is sent before its first read or its commit. */
+  public Transaction transaction(Isolation isolation) {
+    return begin(level(isolation), false);
+  }
+
+  /** Begins a transaction whose snapshot holds this stamp, such as another client's commit. */
+  public Transaction transactionAfter(Isolation isolation, long stamp) {
+    return begin(level(isolation).setAfter(checked(stamp)), false);
+  }
+
+  /** Begins a read-only transaction on the past. {@link #stampOf} finds stamps. */
+  public Transaction transactionAt(long stamp) {
+    return begin(Begin.newBuilder().setAt(checked(stamp)), false);
+  }
+
+  /**
+   * Runs a function in a transaction and commits. After a conflict, or the loss of the node before
+   * the commit, the function runs again, so it should have no other effects.
+   */
+  public <T extends @Nullable Object> T run(Isolation isolation, Function<Transaction, T> work) {
+    return runner(isolation).run(work);
+  }
+
+  public <T extends @Nullable Object> CompletableFuture<T> runAsync(
+      Isolation isolation, Function<Transaction, CompletableFuture<T>> work) {
+    var result = new CompletableFuture<T>();
+    runner(isolation).runAsync(work, result);
+    return result;
+  }
+
+  /** Reads an entity and its outgoing links weakly, in one request. */
+  public Optional<LinkedEntity> read(String id, boolean content) {
+    return Futures.await(() -> readAsync(id, content));
+  }
+
+  public CompletableFuture<Optional<LinkedEntity>> readAsync(String id, boolean content) {
+    return transaction(Isolation.WEAK)
+        .getLinkedOnce(List.of(id), content)
+        .thenApply(found -> found.get(0));
+  }
+
+  /** Forks a branch that holds every commit acknowledged so far. */
+  public Branch fork(String name) {
+    return forkMany(List.of(name)).get(0);
+  }
+
+  public Branch fork(String name, long at) {
+    return forkMany(List.of(name), checked(at), Duration.ZERO).get(0);
+  }
+
+  /** Makes all the forks at one stamp, or none. */
+  public List<Branch> forkMany(List<String> names) {
+    return forkMany(names, 0, Duration.ZERO);
+  }
+
+  /**
+   * Makes all the forks at one stamp, or none.
+   *
+   * @param at the stamp, or 0 for now
+   * @param timeToLive after which the forks are deleted, or zero for never
+   */
+  public List<Branch> forkMany(List<String> names, long at, Duration timeToLive) {
+    var request = ForkRequest.newBuilder().setParent(id()).setAt(at);
+    names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
+    request.setTtlMillis(millis(timeToLive)).setRequestId(ThreadLocalRandom.current().nextLong());
+    return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()
+        .map(database::branch)
+        .toList();
+  }
+
+  /** Has the branch deleted this long from now, or never if it is zero. */
+  public void setTimeToLive(Duration timeToLive) {
+    alter(AlterBranchRequest.newBuilder().setTtlMillis(millis(timeToLive)));
+  }
+
+  /** Lets only these users write the branch. An empty list lifts the protection. */
+  public void protect(List<String> writers) {
+    var users = AlterBranchRequest.Writers.newBuilder().addAllUsers(writers);
+    alter(AlterBranchRequest.newBuilder().setWriters(users));
+  }
+
+  /** Keeps the present state readable under a name, beyond retention, and returns its stamp. */
+  public long tag(String name) {
+    return database.call(BranchesGrpc.getCreateTagMethod(), tagNamed(name).build()).getStamp();
+  }
+
+  public void tag(String name, long at) {
+    database.call(BranchesGrpc.getCreateTagMethod(), tagNamed(name).setStamp(checked(at)).build());
+  }
+
+  public void deleteTag(String name) {
+    database.call(BranchesGrpc.getDeleteTagMethod(), tagNamed(name).build());
+  }
+
+  /** The stamps of this branch's tags, by name. */
+  public Map<String, Long> tags() {
+    var branch = BranchName.newBuilder().setName(name()).build();
+    Map<String, Long> tags = new LinkedHashMap<>();
+    for (Tag tag : database.call(BranchesGrpc.getListTagsMethod(), branch).getTagsList()) {
+      tags.put(tag.getName(), tag.getStamp());
+    }
+    return tags;
+  }
+
+  /** The stamp for a tag's name, an ISO 8601 time with a zone, or a stamp in digits. */
+  public long stampOf(String when) {
+    var request = FindStampRequest.newBuilder().setBranch(name());
+    request.setWhen(Values.text("a tag or time", when));
+    return database.call(BranchesGrpc.getFindStampMethod(), request.build()).getStamp();
+  }
+
+  public long stampOf(Instant time) {
+    return stampOf(time.toString());
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  private Transaction begin(Begin.Builder begin, boolean rerunnable) {
+    return new Transaction(new Conversation(database, route, begin, rerunnable));
+  }
+
+  private Runner runner(Isolation isolation) {
+    return new Runner(
+        retries -> begin(level(isolation).setRetries(retries), true),
+        database.config().timeout().toNanos());
+  }
+
+  private void alter(AlterBranchRequest.Builder change) {
+    database.call(BranchesGrpc.getAlterBranchMethod(), change.setName(name()).build());
+  }
+
+  private Tag.Builder tagNamed(String name) {
+    return Tag.newBuilder().setBranch(name()).setName(Values.text("a tag's name", name));
+  }
+
+  private static Begin.Builder level(Isolation isolation) {
+    return Begin.newBuilder().setStrong(isolation == Isolation.STRONG);
+  }
+
+  /** On the wire 0 means "now", which a caller who gives a stamp does not. */
+  private static long checked(long stamp) {
+    if (stamp <= 0) {
+      throw new InvalidArgumentException(stamp + " is no stamp; use one that a commit returned");
+    }
+    return stamp;
+  }
+
+  private static long millis(Duration timeToLive) {
+    if (timeToLive.isNegative()) {
+      throw new InvalidArgumentException("the time to live is negative; give zero for never");
+    }
+    return timeToLive.plusNanos(999_999).toMillis();
+  }
+}

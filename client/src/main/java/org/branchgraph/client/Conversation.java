@@ -1,0 +1,265 @@
+package org.branchgraph.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.Committed;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Resolve;
+import org.branchgraph.api.Rollback;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction's requests, one at a time.
+ *
+ * <p>Until its first reply has reached the user, a transaction is only a list of edits and can
+ * start afresh on any node. After that it is tied to its node, which holds its snapshot.
+ */
+final class Conversation {
+  private static final int PIECE_BYTES = 2 << 20;
+
+  /** More tries would only add to the load of a cluster that refuses because it is overloaded. */
+  private static final int REFUSALS_MAX = 3;
+
+  private final Database database;
+  private final Route route;
+  private final Begin.Builder begin;
+
+  /** Whether the caller will run the whole transaction again if its node is lost. */
+  private final boolean rerunnable;
+
+  private @Nullable Session session;
+  private @Nullable String anchor;
+  private @Nullable BranchgraphException failure;
+  private long id;
+  private boolean observed;
+  private volatile long snapshot;
+
+  Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
+    this.database = database;
+    this.route = route;
+    this.begin = begin.setBranch(route.branch);
+    this.rerunnable = rerunnable;
+  }
+
+  /** The stamp that it reads at, or 0 before the first reply. */
+  long snapshot() {
+    return snapshot;
+  }
+
+  /** Sends edits and then an operation. The previous exchange must be over. */
+  CompletableFuture<Reply> exchange(List<Edit> edits, Request.Builder operation) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (anchor == null && !edits.isEmpty()) {
+      anchor = Edits.owner(edits.get(0));
+    }
+    var exchange = new Exchange(edits, operation);
+    exchange.proceed();
+    return exchange.result;
+  }
+
+  CompletableFuture<Long> commit(List<Edit> edits) {
+    if (failure == null && observed && anchor == null && edits.isEmpty() && !begin.getStrong()) {
+      leave(); // A weak reader has nothing to validate.
+      return CompletableFuture.completedFuture(snapshot);
+    }
+    var operation = Request.newBuilder();
+    operation.getCommitBuilder();
+    return exchange(edits, operation).thenApply(reply -> reply.getCommitted().getStamp());
+  }
+
+  /** Notes that the node has ended the transaction. */
+  void ended() {
+    session = null;
+  }
+
+  /** Tells the node to drop the transaction, without waiting. */
+  void leave() {
+    Session left = session;
+    session = null;
+    if (left != null && !left.isClosed()) {
+      left.send(new Farewell(id));
+    }
+  }
+
+  private static final class Farewell extends Call {
+    Farewell(long id) {
+      super(
+          Request.newBuilder().setTransaction(id).setRollback(Rollback.getDefaultInstance()),
+          System.nanoTime(),
+          false);
+    }
+
+    @Override
+    void answered(Reply reply) {}
+
+    @Override
+    void failed(BranchgraphException error) {}
+  }
+
+  /** One operation with the edits before it, which go ahead in pieces if they are large. */
+  private final class Exchange {
+    final CompletableFuture<Reply> result = new CompletableFuture<>();
+    private final Attempts attempts = database.newAttempts();
+    private final List<Edit> edits;
+    private final Request.Builder operation;
+    private int editsSent;
+    private int refusals;
+
+    Exchange(List<Edit> edits, Request.Builder operation) {
+      this.edits = edits;
+      this.operation = operation;
+    }
+
+    void proceed() {
+      try {
+        sendPiece();
+      } catch (BranchgraphException e) {
+        fail(e);
+      }
+    }
+
+    private void sendPiece() {
+      Session target = session;
+      boolean first = target == null;
+      if (target == null) {
+        target = attempts.next(route.hint).session();
+        session = target;
+        id = database.nextSequence();
+        editsSent = 0;
+      }
+      int from = editsSent;
+      for (int bytes = 0; editsSent < edits.size() && bytes < PIECE_BYTES; editsSent++) {
+        bytes += edits.get(editsSent).getSerializedSize();
+      }
+      boolean last = editsSent == edits.size();
+      var request = last ? operation.clearBegin().clearEdits() : Request.newBuilder();
+      request.setTransaction(id).addAllEdits(edits.subList(from, editsSent));
+      if (first) {
+        request.setBegin(begin.setOwnLast(route.ownLast()));
+      }
+      if (request.hasCommit()) {
+        database.nameCommit(request.getCommitBuilder().getIdBuilder());
+      }
+      boolean whole = first && last && edits.size() < 1000;
+      target.send(new Piece(target.node(), request, deadline(request, whole), last));
+    }
+
+    /** A commit keeps time back for resolving, and a small first try for another node. */
+    private long deadline(Request.Builder request, boolean smallAndWhole) {
+      long deadline = smallAndWhole ? attempts.attemptDeadline() : attempts.deadline();
+      return writes(request) && deadline == attempts.deadline() ? attempts.share(3, 4) : deadline;
+    }
+
+    private boolean writes(Request.Builder request) {
+      return request.hasCommit() && anchor != null;
+    }
+
+    private void succeed(Reply reply) {
+      observed = true;
+      if (reply.hasCommitted()) {
+        ended();
+        if (anchor != null) {
+          route.committed(reply.getCommitted().getStamp());
+        }
+      }
+      result.complete(reply);
+    }
+
+    private void fail(BranchgraphException error) {
+      failure = error;
+      result.completeExceptionally(error);
+    }
+
+    /** Nothing was committed. */
+    private void retryOrFail(BranchgraphException error, boolean timeIsLeft) {
+      boolean worthwhile =
+          error instanceof NodeLostException
+              || (error instanceof UnavailableException && ++refusals < REFUSALS_MAX);
+      if (worthwhile && timeIsLeft && !observed) {
+        attempts.pause().thenRun(this::proceed);
+      } else {
+        fail(error);
+      }
+    }
+
+    private void resolve(Node node, Resolve question, BranchgraphException cause) {
+      attempts.failed(node);
+      new PendingCommit(database, route, question)
+          .resolve(attempts)
+          .whenComplete(
+              (stamp, error) -> {
+                if (error != null) {
+                  fail((BranchgraphException) error);
+                } else if (stamp != 0) {
+                  var committed = Committed.newBuilder().setStamp(stamp);
+                  succeed(Reply.newBuilder().setCommitted(committed).build());
+                } else if (cause.code() == ErrorCode.INTERNAL) {
+                  fail(cause);
+                } else {
+                  var lost = new NodeLostException(node.address(), "nothing was committed");
+                  retryOrFail(lost, attempts.failed(node));
+                }
+              });
+    }
+
+    private final class Piece extends Call {
+      private final Node node;
+      private final boolean last;
+
+      Piece(Node node, Request.Builder request, long deadline, boolean last) {
+        super(request, deadline, !observed || rerunnable || writes(request));
+        this.node = node;
+        this.last = last;
+      }
+
+      @Override
+      void answered(Reply reply) {
+        if (!reply.getBetterNode().isEmpty()) {
+          route.hint = reply.getBetterNode();
+        }
+        if (reply.hasProblem()) {
+          ended();
+          BranchgraphException error = BranchgraphException.of(reply.getProblem());
+          ErrorCode code = error.code();
+          settle(error, code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL);
+          return;
+        }
+        if (last) {
+          snapshot = reply.getSnapshot() != 0 ? reply.getSnapshot() : snapshot;
+          succeed(reply);
+        } else {
+          proceed();
+        }
+      }
+
+      @Override
+      void failed(BranchgraphException error) {
+        if (sent && request.hasCommit()) {
+          ended();
+        } else {
+          leave();
+        }
+        settle(error, sent);
+      }
+
+      private void settle(BranchgraphException error, boolean mayHaveRun) {
+        String owner = anchor;
+        if (mayHaveRun && request.hasCommit() && owner != null) {
+          var question = Resolve.newBuilder().setBranch(route.branch).setAnchor(owner);
+          resolve(node, question.setId(request.getCommit().getId()).build(), error);
+        } else if (error instanceof OutcomeUnknownException) {
+          // Whatever the node was unsure of, none of the user's edits were at stake.
+          retryOrFail(new UnavailableException(String.valueOf(error.getMessage())), false);
+        } else {
+          retryOrFail(error, error instanceof UnavailableException && attempts.failed(node));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package org.branchgraph.client;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchList;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.ListBranchesRequest;
+
+/**
+ * A client of one cluster. It connects when first used, and may be shared between threads.
+ *
+ * <pre>{@code
+ * try (Database db = Database.connect(Path.of("client.json"));
+ *     Transaction tx = db.branch("main").transaction(Isolation.STRONG)) {
+ *   tx.create("reach/1", "Reach", Map.of("flow", 3.5));
+ *   tx.link("root", "contains", "reach/1");
+ *   long stamp = tx.commit();
+ * }
+ * }</pre>
+ */
+public final class Database implements AutoCloseable {
+  private final Config config;
+  private final long timeoutNanos;
+  private final EventLoopGroup loops;
+  private final List<Nodes> pools;
+  private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+  private final long clientId = new SecureRandom().nextLong();
+  private final AtomicLong sequence = new AtomicLong();
+
+  private Database(Config config) {
+    this.config = config;
+    this.timeoutNanos = config.timeout().toNanos();
+    int threads =
+        Math.min(
+            Runtime.getRuntime().availableProcessors(), config.nodes().size() * config.streams());
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory(Nodes.THREADS, true), NioIoHandler.newFactory());
+    this.pools = Stream.generate(() -> new Nodes(config, loops)).limit(config.streams()).toList();
+  }
+
+  /** Connects with the {@code client.json} that {@code $BRANCHGRAPH_CONFIG} names. */
+  public static Database connect() {
+    String file = System.getenv("BRANCHGRAPH_CONFIG");
+    if (file == null || file.isEmpty()) {
+      throw new InvalidArgumentException("set BRANCHGRAPH_CONFIG, or pass a client.json");
+    }
+    return connect(Path.of(file));
+  }
+
+  public static Database connect(Path clientJson) {
+    return connect(Config.load(clientJson));
+  }
+
+  public static Database connect(Config config) {
+    return new Database(config);
+  }
+
+  public Config config() {
+    return config;
+  }
+
+  /** Looks a branch up. Keep the result: each look-up is a call. */
+  public Branch branch(String name) {
+    return branch(call(BranchesGrpc.getGetBranchMethod(), named(name)));
+  }
+
+  /** The branch that a reply describes, without a call. */
+  public Branch branch(BranchInfo info) {
+    Route route = routes.computeIfAbsent(info.getId(), id -> new Route(id, info.getBestNode()));
+    return new Branch(this, info, route);
+  }
+
+  public List<Branch> branches() {
+    List<Branch> branches = new ArrayList<>();
+    String cursor = "";
+    do {
+      var request = ListBranchesRequest.newBuilder().setCursor(cursor).build();
+      BranchList page = call(BranchesGrpc.getListBranchesMethod(), request);
+      page.getBranchesList().forEach(info -> branches.add(branch(info)));
+      cursor = page.getCursor();
+    } while (!cursor.isEmpty());
+    return branches;
+  }
+
+  /** Deletes a branch and frees its name. Its forks are unharmed. */
+  public void deleteBranch(String name) {
+    call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+  }
+
+  /** Brings back the most recently deleted branch of this name, within retention. */
+  public Branch undeleteBranch(String name) {
+    return branch(call(BranchesGrpc.getUndeleteBranchMethod(), named(name)));
+  }
+
+  /**
+   * Makes any unary call of the API. While the timeout lasts, it is sent again to another node if
+   * one is lost or unavailable, so it must be safe to repeat.
+   */
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request, config.timeout());
+  }
+
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    Futures.requireMayBlock();
+    var attempts = newAttempts(timeout.toNanos());
+    while (true) {
+      Node node = attempts.next("");
+      try {
+        return node.call(method, request, attempts.deadline());
+      } catch (UnavailableException e) {
+        if (!attempts.failed(node) || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+      attempts.pause().join();
+    }
+  }
+
+  /** Ends all open transactions. A commit still under way gets an unknown outcome. */
+  @Override
+  public void close() {
+    pools.forEach(Nodes::close);
+    loops.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
+  }
+
+  Attempts newAttempts() {
+    return newAttempts(timeoutNanos);
+  }
+
+  private Attempts newAttempts(long nanos) {
+    Nodes pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
+    return new Attempts(pool, System.nanoTime() + nanos);
+  }
+
+  long nextSequence() {
+    return sequence.incrementAndGet();
+  }
+
+  void nameCommit(CommitId.Builder id) {
+    id.setClient(clientId).setSequence(nextSequence());
+  }
+
+  private static BranchName named(String name) {
+    return BranchName.newBuilder().setName(Values.text("a branch's name", name)).build();
+  }
+}

@@ -1,0 +1,213 @@
+package org.branchgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The connection to one node, and what the client knows of the node's health. */
+final class Node {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final int MESSAGE_BYTES_MAX = 128 << 20;
+  private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
+  private static final long SHUN_TIME = SECONDS.toNanos(5);
+
+  private final Nodes nodes;
+  private final String address;
+  private final Config config;
+  private final EventLoop loop;
+  private final AtomicInteger watchers = new AtomicInteger();
+
+  private volatile @Nullable Session session;
+  private volatile boolean failedBefore;
+  private volatile long openedAt;
+  private volatile long shunnedUntil = System.nanoTime();
+  private @Nullable ManagedChannel channel;
+
+  Node(Nodes nodes, String address, Config config, EventLoop loop) {
+    this.nodes = nodes;
+    this.address = address;
+    this.config = config;
+    this.loop = loop;
+  }
+
+  String address() {
+    return address;
+  }
+
+  /** The open session, or a new one. */
+  Session session() {
+    Session current = session;
+    return current == null || current.isClosed() ? open() : current;
+  }
+
+  private synchronized Session open() {
+    Session current = session;
+    if (current != null && !current.isClosed()) {
+      return current;
+    }
+    if (current != null) {
+      failedBefore = true;
+      channel().resetConnectBackoff();
+    }
+    openedAt = System.nanoTime();
+    Session opened = new Session(this, loop);
+    session = opened;
+    return opened;
+  }
+
+  /**
+   * Whether new work should come here. A node that failed is probed in the background, and is
+   * healthy again once it has answered.
+   */
+  boolean isHealthy() {
+    Session current = session;
+    if (current == null) {
+      return true;
+    }
+    long now = System.nanoTime();
+    if (current.isClosed()) {
+      if (now - openedAt > PROBE_GAP) {
+        open();
+      }
+      return false;
+    }
+    return (current.isGreeted() || !failedBefore)
+        && !current.isSilent()
+        && !current.isDraining()
+        && now - shunnedUntil >= 0;
+  }
+
+  /** Whether it answers at all, healthy or not. */
+  boolean isResponsive() {
+    Session current = session;
+    return current != null && current.isGreeted() && !current.isClosed() && !current.isSilent();
+  }
+
+  /** Prefers other nodes for a while: this one answers, but may be cut off from the majority. */
+  void shun() {
+    shunnedUntil = System.nanoTime() + SHUN_TIME;
+  }
+
+  boolean hasAlternative() {
+    return nodes.hasAlternativeTo(this);
+  }
+
+  boolean isWatched() {
+    return watchers.get() > 0;
+  }
+
+  /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline) {
+    Session watch = session();
+    var authorized =
+        ClientInterceptors.intercept(
+            channel(), MetadataUtils.newAttachHeadersInterceptor(headers()));
+    var options = CallOptions.DEFAULT.withDeadlineAfter(deadline - System.nanoTime(), NANOSECONDS);
+    Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
+    watchers.incrementAndGet();
+    try {
+      return awaitWatching(reply, watch);
+    } catch (ExecutionException e) {
+      throw BranchgraphException.of(
+          address, Status.fromThrowable(e), Status.trailersFromThrowable(e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new NodeLostException(address, "the thread was interrupted");
+    } finally {
+      watchers.decrementAndGet();
+      reply.cancel(false);
+    }
+  }
+
+  private <R> R awaitWatching(Future<R> reply, Session watch)
+      throws ExecutionException, InterruptedException {
+    while (true) {
+      try {
+        return reply.get(100, MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (watch.isSilent() && hasAlternative()) {
+          throw new NodeLostException(address, "it fell silent");
+        }
+      }
+    }
+  }
+
+  <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method) {
+    return channel().newCall(method, CallOptions.DEFAULT);
+  }
+
+  Metadata headers() {
+    var headers = new Metadata();
+    headers.put(AUTHORIZATION, "Bearer " + config.token());
+    return headers;
+  }
+
+  /** Leaves a connection that may be half dead. */
+  void reconnect() {
+    channel().enterIdle();
+  }
+
+  synchronized void close() {
+    if (session != null) {
+      session.close(Nodes.closedError());
+    }
+    if (channel != null) {
+      channel.shutdownNow();
+    }
+  }
+
+  private synchronized ManagedChannel channel() {
+    if (channel == null) {
+      channel =
+          NettyChannelBuilder.forTarget("dns:///" + address, credentials())
+              .eventLoopGroup(loop)
+              .channelType(NioSocketChannel.class)
+              .directExecutor()
+              .disableRetry()
+              .disableServiceConfigLookUp()
+              .proxyDetector(target -> null)
+              .flowControlWindow(8 << 20)
+              .maxInboundMessageSize(MESSAGE_BYTES_MAX)
+              .maxInboundMetadataSize(1 << 20)
+              .build();
+    }
+    return channel;
+  }
+
+  private ChannelCredentials credentials() {
+    if (config.ca().isEmpty()) {
+      return InsecureChannelCredentials.create();
+    }
+    try {
+      var pem = new ByteArrayInputStream(config.ca().getBytes(UTF_8));
+      return TlsChannelCredentials.newBuilder().trustManager(pem).build();
+    } catch (IOException e) {
+      throw new InvalidArgumentException("\"ca\" is not a certificate in PEM: " + e.getMessage());
+    }
+  }
+}

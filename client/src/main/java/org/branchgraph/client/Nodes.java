@@ -1,0 +1,104 @@
+package org.branchgraph.client;
+
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that the client may use, and the choice among them. */
+final class Nodes {
+  static final String THREADS = "branchgraph-client";
+
+  private final Config config;
+  private final EventLoopGroup loops;
+  private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
+  private final List<Node> all = new CopyOnWriteArrayList<>();
+
+  /** Serves whatever has no better place, so that a small client needs one connection. */
+  private volatile Node home;
+
+  private volatile boolean closed;
+
+  Nodes(Config config, EventLoopGroup loops) {
+    this.config = config;
+    this.loops = loops;
+    config.nodes().forEach(this::named);
+    this.home = all.get(ThreadLocalRandom.current().nextInt(all.size()));
+  }
+
+  static BranchgraphException closedError() {
+    return new InvalidArgumentException("the database was closed; connect again");
+  }
+
+  /**
+   * Chooses a node.
+   *
+   * @param hint the address that the cluster recommends, or empty
+   * @param avoid the node that has just failed this caller
+   */
+  Node choose(String hint, @Nullable Node avoid) {
+    if (closed) {
+      throw closedError();
+    }
+    Node hinted = hint.isEmpty() ? null : config.pinned() ? byAddress.get(hint) : named(hint);
+    if (hinted != null && hinted != avoid && hinted.isHealthy()) {
+      return hinted;
+    }
+    Node usual = home;
+    if (usual != avoid && usual.isHealthy()) {
+      return usual;
+    }
+    Node other = find(node -> node != avoid && node.isHealthy());
+    if (other != null) {
+      home = other;
+      return other;
+    }
+    other = find(node -> node != avoid && node.isResponsive());
+    if (other == null) {
+      other = find(Node::isResponsive);
+    }
+    return other != null ? other : all.get(ThreadLocalRandom.current().nextInt(all.size()));
+  }
+
+  boolean hasAlternativeTo(Node failing) {
+    return !closed
+        && find(node -> node != failing && (node.isHealthy() || node.isResponsive())) != null;
+  }
+
+  boolean hasSeveral() {
+    return all.size() > 1;
+  }
+
+  void close() {
+    closed = true;
+    all.forEach(Node::close);
+  }
+
+  /** Searches from a random start, so that the clients of a failed node spread out. */
+  private @Nullable Node find(Predicate<Node> wanted) {
+    int count = all.size();
+    int start = ThreadLocalRandom.current().nextInt(count);
+    for (int i = 0; i < count; i++) {
+      Node node = all.get((start + i) % count);
+      if (wanted.test(node)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private Node named(String address) {
+    Node known = byAddress.get(address);
+    return known != null ? known : byAddress.computeIfAbsent(address, this::add);
+  }
+
+  private Node add(String address) {
+    var node = new Node(this, address, config, loops.next());
+    all.add(node);
+    return node;
+  }
+}

@@ -1,0 +1,76 @@
+package org.branchgraph.client;
+
+import java.util.concurrent.CompletableFuture;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Resolve;
+
+/**
+ * A commit whose reply was lost. It is never sent again; the cluster is asked what became of it.
+ */
+final class PendingCommit {
+  private final Database database;
+  private final Route route;
+  private final Resolve question;
+
+  PendingCommit(Database database, Route route, Resolve question) {
+    this.database = database;
+    this.route = route;
+    this.question = question;
+  }
+
+  /** Gives the stamp, or 0 if it never will commit, or fails with an unknown outcome. */
+  CompletableFuture<Long> resolve() {
+    return resolve(database.newAttempts());
+  }
+
+  CompletableFuture<Long> resolve(Attempts attempts) {
+    var stamp = new CompletableFuture<Long>();
+    ask(attempts, stamp);
+    return stamp;
+  }
+
+  private void ask(Attempts attempts, CompletableFuture<Long> stamp) {
+    Node node;
+    try {
+      node = attempts.next(route.hint);
+    } catch (BranchgraphException closed) {
+      stamp.completeExceptionally(unknown(closed));
+      return;
+    }
+    var request = Request.newBuilder().setResolve(question);
+    long deadline = attempts.attemptDeadline();
+    node.session()
+        .send(
+            new Call(request, deadline, true) {
+              @Override
+              void answered(Reply reply) {
+                if (reply.hasCommitted()) {
+                  route.committed(reply.getCommitted().getStamp());
+                  stamp.complete(reply.getCommitted().getStamp());
+                } else {
+                  failed(BranchgraphException.of(reply.getProblem()));
+                }
+              }
+
+              @Override
+              void failed(BranchgraphException error) {
+                boolean passing =
+                    error instanceof UnavailableException
+                        || error instanceof OutcomeUnknownException;
+                if (passing && attempts.failed(node)) {
+                  attempts.pause().thenRun(() -> ask(attempts, stamp));
+                } else {
+                  stamp.completeExceptionally(unknown(error));
+                }
+              }
+            });
+  }
+
+  OutcomeUnknownException unknown(BranchgraphException cause) {
+    return new OutcomeUnknownException(
+        "the commit was sent, but its outcome is unknown; call resolve() to ask again. "
+            + cause.getMessage(),
+        this);
+  }
+}

@@ -1,0 +1,80 @@
+package org.branchgraph.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a function in transactions until one commits. */
+final class Runner {
+  private static final int RETRIES_MAX = 1000;
+  private static final int LOST_NODES_MAX = 3;
+
+  /** The node queues retries fairly, so the first ones gain nothing by waiting. */
+  private static final int IMMEDIATE_RETRIES = 4;
+
+  private final IntFunction<Transaction> begin;
+  private final long timeoutNanos;
+  private long startedAt;
+  private int retries;
+  private int lostNodes;
+
+  Runner(IntFunction<Transaction> begin, long timeoutNanos) {
+    this.begin = begin;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  <T extends @Nullable Object> T run(Function<Transaction, T> work) {
+    while (true) {
+      try (Transaction transaction = next()) {
+        T result = work.apply(transaction);
+        Futures.await(transaction::finish);
+        return result;
+      } catch (BranchgraphException e) {
+        if (!mayRetry(e)) {
+          throw e;
+        }
+      }
+      pause().join();
+    }
+  }
+
+  <T extends @Nullable Object> void runAsync(
+      Function<Transaction, CompletableFuture<T>> work, CompletableFuture<T> result) {
+    Transaction transaction = next();
+    CompletableFuture.completedFuture(transaction)
+        .thenCompose(work)
+        .thenCompose(value -> transaction.finish().thenRun(() -> result.complete(value)))
+        .whenComplete(
+            (done, error) -> {
+              if (error == null) {
+                return;
+              }
+              transaction.rollback();
+              if (mayRetry(Futures.unwrap(error))) {
+                pause().thenRun(() -> runAsync(work, result));
+              } else {
+                result.completeExceptionally(Futures.unwrap(error));
+              }
+            });
+  }
+
+  private Transaction next() {
+    startedAt = System.nanoTime();
+    return begin.apply(retries);
+  }
+
+  /** A node that died mid-way is worth another run; a cluster that used up the timeout is not. */
+  private boolean mayRetry(Throwable error) {
+    if (error instanceof NodeLostException) {
+      return System.nanoTime() - startedAt < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;
+    }
+    return error instanceof ConflictException && ++retries <= RETRIES_MAX;
+  }
+
+  private CompletableFuture<Boolean> pause() {
+    return retries <= IMMEDIATE_RETRIES
+        ? CompletableFuture.completedFuture(true)
+        : Futures.backoff(retries - IMMEDIATE_RETRIES - 1);
+  }
+}

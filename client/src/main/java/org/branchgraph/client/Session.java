@@ -1,0 +1,256 @@
+package org.branchgraph.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Requests;
+import org.branchgraph.api.TransactionsGrpc;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream to one node, which carries many transactions.
+ *
+ * <p>Any thread may {@link #send}; everything else happens on the connection's event loop. Requests
+ * that gather while the loop is busy leave in one message, so batches grow with load and a lone
+ * request waits for nothing.
+ */
+final class Session extends ClientCall.Listener<Replies> {
+  private static final int CALLS_MAX = 200_000;
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final long TICK = MILLISECONDS.toNanos(50);
+  private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
+  private static final long PING_WHEN_IDLE = SECONDS.toNanos(5);
+
+  // Silence is counted in ticks, so that a pause of this process is not held against the node.
+  private static final int SILENT_TICKS = 16;
+  private static final int DEAD_TICKS = 600;
+
+  private final Node node;
+  private final ScheduledExecutorService loop;
+  private final ClientCall<Requests, Replies> stream;
+  private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final AtomicInteger calls = new AtomicInteger();
+  private final Map<Long, Call> awaited = new HashMap<>();
+
+  private volatile @Nullable BranchgraphException end;
+  private volatile boolean greeted;
+  private volatile boolean draining;
+  private volatile int unansweredTicks;
+  private @Nullable Future<?> ticker;
+  private boolean pinged = true; // The greeting is awaited like the answer to a ping.
+  private long heardAt;
+  private long wroteAt;
+  private long clusterNow;
+  private long lastId;
+
+  Session(Node node, ScheduledExecutorService loop) {
+    this.node = node;
+    this.loop = loop;
+    this.stream = node.newCall(TransactionsGrpc.getSessionMethod());
+    onLoop(this::start);
+  }
+
+  Node node() {
+    return node;
+  }
+
+  boolean isGreeted() {
+    return greeted;
+  }
+
+  boolean isClosed() {
+    return end != null;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  boolean isSilent() {
+    return unansweredTicks >= SILENT_TICKS;
+  }
+
+  void send(Call call) {
+    if (calls.get() >= CALLS_MAX) {
+      call.failed(new UnavailableException("too many calls are under way; wait for some to end"));
+      return;
+    }
+    calls.incrementAndGet();
+    outbox.add(call);
+    if (isClosed()) {
+      failUnsent();
+    } else if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
+      onLoop(this::flush);
+    }
+  }
+
+  void close(BranchgraphException cause) {
+    onLoop(() -> shut(cause));
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      end = Nodes.closedError();
+      failUnsent();
+    }
+  }
+
+  private void start() {
+    stream.start(this, node.headers());
+    stream.request(Integer.MAX_VALUE);
+    ticker = loop.scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+  }
+
+  private void flush() {
+    flushDue.set(false);
+    while (greeted && !isClosed() && !outbox.isEmpty() && stream.isReady()) {
+      write(nextBatch());
+    }
+  }
+
+  private Requests nextBatch() {
+    var batch = Requests.newBuilder();
+    long now = System.nanoTime();
+    int bytes = 0;
+    for (Call call; bytes < BATCH_BYTES && (call = outbox.poll()) != null; ) {
+      Request.Builder builder = call.request;
+      builder.setId(++lastId).setTimeoutMillis(call.nodeTimeoutMillis(now));
+      if (builder.hasCommit()) {
+        builder.getCommitBuilder().getIdBuilder().setSent(clusterNow);
+      }
+      if (builder.hasRollback()) {
+        calls.decrementAndGet();
+      } else {
+        awaited.put(lastId, call);
+      }
+      call.sent = true;
+      Request request = builder.build();
+      bytes += request.getSerializedSize();
+      batch.addRequests(request);
+    }
+    return batch.build();
+  }
+
+  private void write(Requests batch) {
+    wroteAt = System.nanoTime();
+    stream.sendMessage(batch);
+  }
+
+  @Override
+  public void onReady() {
+    onLoop(this::flush);
+  }
+
+  // gRPC may call a listener from the thread that happens to drain its queue, hence the hops.
+  @Override
+  public void onMessage(Replies replies) {
+    onLoop(() -> receive(replies));
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    close(
+        status.isOk()
+            ? new NodeLostException(node.address(), "it ended the session")
+            : BranchgraphException.of(node.address(), status, trailers));
+  }
+
+  private void receive(Replies replies) {
+    heardAt = System.nanoTime();
+    pinged = false;
+    unansweredTicks = 0;
+    clusterNow = Math.max(clusterNow, replies.getNow());
+    draining |= replies.getDraining();
+    if (!greeted) {
+      greeted = true;
+      flush();
+    }
+    for (Reply reply : replies.getRepliesList()) {
+      Call call = awaited.remove(reply.getId());
+      if (call != null) {
+        calls.decrementAndGet();
+        call.answered(reply);
+      }
+    }
+  }
+
+  private void tick() {
+    long now = System.nanoTime();
+    if (pinged) {
+      unansweredTicks++;
+    } else if (isPingDue(now)) {
+      pinged = true;
+      write(Requests.getDefaultInstance());
+    }
+    if (unansweredTicks >= DEAD_TICKS) {
+      shut(new NodeLostException(node.address(), "it has been silent for 30 s"));
+      node.reconnect();
+    } else if (calls.get() > 0) {
+      boolean move = isSilent() && node.hasAlternative();
+      abandon(
+          call -> call.deadline - now < TICK || (move && call.movable),
+          move ? "it fell silent" : "the time ran out");
+    }
+  }
+
+  private boolean isPingDue(long now) {
+    boolean waiting = calls.get() > 0 || node.isWatched();
+    return now - heardAt > (waiting ? PING_WHEN_WAITING : PING_WHEN_IDLE)
+        || now - wroteAt > PING_WHEN_IDLE;
+  }
+
+  private void abandon(Predicate<Call> overdue, String cause) {
+    List<Call> abandoned = new ArrayList<>();
+    // A rollback stays: it frees what the node holds, however late it arrives.
+    Predicate<Call> take =
+        call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
+    awaited.values().removeIf(take);
+    outbox.removeIf(take);
+    calls.addAndGet(-abandoned.size());
+    abandoned.forEach(call -> call.failed(new NodeLostException(node.address(), cause)));
+  }
+
+  private void shut(BranchgraphException cause) {
+    if (isClosed()) {
+      return;
+    }
+    end = cause;
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
+    stream.cancel("the client left", null);
+    List<Call> lost = List.copyOf(awaited.values());
+    awaited.clear();
+    lost.forEach(call -> call.failed(cause));
+    failUnsent();
+  }
+
+  private void failUnsent() {
+    BranchgraphException cause = end;
+    for (Call call; cause != null && (call = outbox.poll()) != null; ) {
+      calls.decrementAndGet();
+      call.failed(cause);
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package org.branchgraph.client;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Scan;
+import org.branchgraph.api.SetContent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from one snapshot, and edits that commit together or not at all.
+ *
+ * <p>The first read fixes the snapshot. Edits are buffered and travel with the next read or the
+ * commit, so an edit's error may come from either. Reads see the transaction's own edits. Pipelined
+ * calls run in the order in which they were made. Closing without a commit rolls back.
+ */
+public final class Transaction implements AutoCloseable {
+  private final Conversation conversation;
+  private final Edits edits = new Edits();
+  private final Reads reads = new Reads(this::ask);
+  private @Nullable CompletableFuture<?> latest;
+  private @Nullable CompletableFuture<Long> commit;
+  private boolean open = true;
+
+  Transaction(Conversation conversation) {
+    this.conversation = conversation;
+  }
+
+  public Optional<Entity> get(String id) {
+    return get(id, false);
+  }
+
+  public Optional<Entity> get(String id, boolean content) {
+    return Futures.await(() -> getAsync(id, content));
+  }
+
+  public CompletableFuture<Optional<Entity>> getAsync(String id, boolean content) {
+    return getManyAsync(List.of(Edits.id(id)), content).thenApply(found -> found.get(0));
+  }
+
+  /** The entities in the order asked. */
+  public List<Optional<Entity>> getMany(List<String> ids, boolean content) {
+    return Futures.await(() -> getManyAsync(ids, content));
+  }
+
+  public CompletableFuture<List<Optional<Entity>>> getManyAsync(List<String> ids, boolean content) {
+    return reads
+        .get(checked(ids), content, false, false)
+        .thenCompose(Page::all)
+        .thenApply(found -> found.stream().map(Reads::entity).toList());
+  }
+
+  /** The entities with their outgoing links, usually in one request. */
+  public List<Optional<LinkedEntity>> getLinked(List<String> ids, boolean content) {
+    return Futures.await(() -> getLinkedAsync(ids, content));
+  }
+
+  public CompletableFuture<List<Optional<LinkedEntity>>> getLinkedAsync(
+      List<String> ids, boolean content) {
+    return reads
+        .get(checked(ids), content, true, false)
+        .thenCompose(Page::all)
+        .thenCompose(reads::withAllLinks);
+  }
+
+  /** Reads as {@link #getLinkedAsync} does and ends a transaction that has no edits. */
+  CompletableFuture<List<Optional<LinkedEntity>>> getLinkedOnce(List<String> ids, boolean content) {
+    return reads
+        .get(checked(ids), content, true, true)
+        .thenCompose(
+            page -> {
+              if (Reads.isWhole(page)) {
+                conversation.ended();
+              }
+              return page.all();
+            })
+        .thenCompose(reads::withAllLinks)
+        .whenComplete((found, error) -> rollback());
+  }
+
+  /** Outgoing links, fetched page by page as the stream is consumed. */
+  public Stream<Link> linksFrom(String id) {
+    return linksFrom(id, null);
+  }
+
+  public Stream<Link> linksFrom(String id, @Nullable String type) {
+    var listing = Reads.listing(id, false, type);
+    return Page.lazily(() -> reads.links(listing));
+  }
+
+  public CompletableFuture<List<Link>> linksFromAsync(String id, @Nullable String type) {
+    return reads.links(Reads.listing(id, false, type)).thenCompose(Page::all);
+  }
+
+  /** Incoming links, fetched page by page as the stream is consumed. */
+  public Stream<Link> linksTo(String id) {
+    return linksTo(id, null);
+  }
+
+  public Stream<Link> linksTo(String id, @Nullable String type) {
+    var listing = Reads.listing(id, true, type);
+    return Page.lazily(() -> reads.links(listing));
+  }
+
+  public CompletableFuture<List<Link>> linksToAsync(String id, @Nullable String type) {
+    return reads.links(Reads.listing(id, true, type)).thenCompose(Page::all);
+  }
+
+  /** The ids reached, each once, without the start. */
+  public Stream<String> traverse(Traversal walk) {
+    return Page.lazily(() -> reads.traverse(walk.request()));
+  }
+
+  public CompletableFuture<List<String>> traverseAsync(Traversal walk) {
+    return reads.traverse(walk.request()).thenCompose(Page::all);
+  }
+
+  /** Every entity of a type, or of all types, in no useful order and without content. */
+  public Stream<Entity> scan(@Nullable String type) {
+    var scan = Scan.newBuilder();
+    if (type != null) {
+      scan.setType(Values.text("a type", type));
+    }
+    return Page.lazily(() -> reads.scan(scan.build()));
+  }
+
+  public void create(String id, String type, Map<String, ? extends @Nullable Object> props) {
+    create(id, type, props, ByteString.EMPTY);
+  }
+
+  public void create(
+      String id, String type, Map<String, ? extends @Nullable Object> props, ByteString content) {
+    edit(Edit.newBuilder().setCreate(Edits.entity(id, type, props, content)).build());
+  }
+
+  /** Creates the entity, or else sets the props given, and the type and content unless empty. */
+  public void put(
+      String id, String type, Map<String, ? extends @Nullable Object> props, ByteString content) {
+    edit(Edit.newBuilder().setPut(Edits.entity(id, type, props, content)).build());
+  }
+
+  /** Sets the props given and leaves the others. A {@code null} removes one. */
+  public void set(String id, Map<String, ? extends @Nullable Object> props) {
+    edit(Edit.newBuilder().setSet(Edits.props(id, props)).build());
+  }
+
+  /** Adds to numeric props; a missing one counts as 0. Adds never conflict with each other. */
+  public void add(String id, Map<String, ? extends Number> amounts) {
+    edit(Edit.newBuilder().setAdd(Edits.props(id, amounts)).build());
+  }
+
+  public void setContent(String id, ByteString content) {
+    var set = SetContent.newBuilder().setId(Edits.id(id)).setContent(Edits.content(content));
+    edit(Edit.newBuilder().setSetContent(set).build());
+  }
+
+  /** Adds a link, and returns the key generated for it. */
+  public String link(String source, String type, String target) {
+    return link(source, type, target, Map.of());
+  }
+
+  public String link(
+      String source, String type, String target, Map<String, ? extends @Nullable Object> props) {
+    String key = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    link(source, type, target, key, props);
+    return key;
+  }
+
+  /** Adds the link with this key, or replaces its props. */
+  public void link(
+      String source,
+      String type,
+      String target,
+      String key,
+      Map<String, ? extends @Nullable Object> props) {
+    var link = Edits.link(source, type, target, key).addAllProps(Values.encode(props));
+    edit(Edit.newBuilder().setLink(link).build());
+  }
+
+  /** Removes a link. One that is not there is no error. */
+  public void unlink(String source, String type, String target, String key) {
+    edit(Edit.newBuilder().setUnlink(Edits.link(source, type, target, key)).build());
+  }
+
+  /** Deletes an entity with its outgoing links. Refused while another entity links to it. */
+  public void delete(String id) {
+    edit(Edit.newBuilder().setDelete(Edits.id(id)).build());
+  }
+
+  /** Adds an edit in its wire form, which saves bulk loaders a conversion. */
+  public synchronized void edit(Edit edit) {
+    if (!open) {
+      throw over();
+    }
+    edits.add(edit);
+  }
+
+  /** The stamp that the transaction reads at. Asking before the first read fixes it. */
+  public long snapshot() {
+    if (conversation.snapshot() == 0) {
+      getMany(List.of(), false);
+    }
+    return conversation.snapshot();
+  }
+
+  /**
+   * Commits, and returns the stamp; for a transaction without edits, its snapshot.
+   *
+   * @throws OutcomeUnknownException if it may have committed; after any other error it has not
+   */
+  public long commit() {
+    return Futures.await(this::commitAsync);
+  }
+
+  /** Calling it again gives the same outcome, and sends nothing. */
+  public synchronized CompletableFuture<Long> commitAsync() {
+    if (commit == null) {
+      if (!open) {
+        return CompletableFuture.failedFuture(over());
+      }
+      open = false;
+      List<Edit> unsent = edits.take();
+      commit = inTurn(() -> conversation.commit(unsent));
+    }
+    return commit.copy();
+  }
+
+  /** Drops the edits. Does nothing once the transaction is over. */
+  public synchronized void rollback() {
+    if (open) {
+      open = false;
+      if (latest != null) {
+        latest.whenComplete((reply, error) -> conversation.leave());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    rollback();
+  }
+
+  /** Commits unless the user's function has already rolled back. */
+  synchronized CompletableFuture<Long> finish() {
+    return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);
+  }
+
+  private synchronized CompletableFuture<Reply> ask(Request.Builder operation) {
+    if (!open) {
+      return CompletableFuture.failedFuture(over());
+    }
+    List<Edit> unsent = edits.take();
+    return inTurn(() -> conversation.exchange(unsent, operation));
+  }
+
+  private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<T> turn =
+        latest == null || latest.isDone()
+            ? step.get()
+            : latest.handle((reply, error) -> true).thenCompose(done -> step.get());
+    latest = turn;
+    return turn;
+  }
+
+  private static List<String> checked(List<String> ids) {
+    ids.forEach(Edits::id);
+    return List.copyOf(ids);
+  }
+
+  private static InvalidArgumentException over() {
+    return new InvalidArgumentException("the transaction is over; begin another");
+  }
+}
