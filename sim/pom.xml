@@ -16,5 +16,10 @@
       <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,54 @@
+package org.branchgraph.sim;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays a script under many seeds, on all cores. {@code -Dsim.seed=N} plays that seed alone, and
+ * {@code -Dsim.seeds=COUNT} plays so many from there on.
+ */
+public final class Seeds {
+  private static final int FAILURES_SHOWN = 20;
+  private static final int CHARACTERS_SHOWN = 400;
+
+  private Seeds() {}
+
+  public static void run(int usualCount, Consumer<World> script) {
+    Long first = Long.getLong("sim.seed");
+    long from = first == null ? 1 : first;
+    int count = Integer.getInteger("sim.seeds", first == null ? usualCount : 1);
+    List<AssertionError> failures =
+        LongStream.range(from, from + count)
+            .parallel()
+            .mapToObj(seed -> failureOf(seed, script))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!failures.isEmpty()) {
+      throw new AssertionError(summary(failures, count), failures.getFirst());
+    }
+  }
+
+  private static @Nullable AssertionError failureOf(long seed, Consumer<World> script) {
+    try {
+      World.run(seed, script);
+      return null;
+    } catch (AssertionError failure) {
+      return failure;
+    }
+  }
+
+  private static String summary(List<AssertionError> failures, int count) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "%d of %d seeds failed; replay one with -Dsim.seed=N".formatted(failures.size(), count));
+    for (AssertionError failure : failures.subList(0, Math.min(FAILURES_SHOWN, failures.size()))) {
+      String line = String.valueOf(failure.getMessage()).replaceAll("\\s+", " ");
+      text.append("\n  ").append(line, 0, Math.min(CHARACTERS_SHOWN, line.length()));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,93 @@
+package org.branchgraph.sim.world;
+
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: a disk and a wall clock, which outlast the processes that run on it. */
+public final class Host {
+  private static final long START_UNIX_MICROS = 1_800_000_000_000_000L;
+
+  private final World world;
+  private final String address;
+  private SimStore store;
+  private @Nullable SimProcess process;
+  private long clockErrorMillis;
+  private double stallChance;
+
+  Host(World world, String address) {
+    this.world = world;
+    this.address = address;
+    store = new SimStore(world.random());
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public String address() {
+    return address;
+  }
+
+  public SimStore store() {
+    return store;
+  }
+
+  public Clock wallClock() {
+    return () ->
+        Stamps.fromUnixMicros(
+            START_UNIX_MICROS + world.nanos() / World.MICROSECOND + clockErrorMillis * 1000);
+  }
+
+  /** The wall clock jumps, and is then this far ahead of true time. */
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
+  }
+
+  /** How often a lane is held up for some milliseconds before its next turn. */
+  public void setStallChance(double chance) {
+    stallChance = chance;
+  }
+
+  public @Nullable SimProcess process() {
+    return process;
+  }
+
+  public boolean isUp() {
+    return process != null;
+  }
+
+  public SimProcess boot() {
+    Invariants.check(process == null, "one process on a host");
+    process = new SimProcess(this);
+    return process;
+  }
+
+  /** Ends the process and loses unflushed writes. Peers may or may not see connections close. */
+  public void crash() {
+    if (process != null) {
+      process.end();
+      process = null;
+      store.crash();
+      if (world.chance(0.7)) {
+        world.network().closeConnections(this);
+      }
+    }
+  }
+
+  /** Crashes, and swaps the disk for an empty one. */
+  public void wipe() {
+    crash();
+    store = new SimStore(world.random());
+  }
+
+  double stallChance() {
+    return stallChance;
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

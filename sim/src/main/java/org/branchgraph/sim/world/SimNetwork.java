@@ -1,0 +1,162 @@
+package org.branchgraph.sim.world;
+
+import static org.branchgraph.sim.world.World.MICROSECOND;
+import static org.branchgraph.sim.world.World.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.net.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wires between hosts. Every message takes its own random time, so they overtake each other.
+ */
+public final class SimNetwork {
+  /** Decides the fate of single frames, for tests that count them or stage a race. */
+  @FunctionalInterface
+  public interface Tap {
+    long DROP = -1;
+
+    /** Returns how many milliseconds to hold the frame back, or {@link #DROP}. */
+    long intercept(String from, String to, byte[] frame);
+  }
+
+  private record Wire(String from, String to) {}
+
+  private final World world;
+  private final Map<String, Host> hosts = new HashMap<>();
+  private final Map<String, Set<String>> connections = new HashMap<>();
+  private final Set<Wire> cuts = new HashSet<>();
+  private final List<Tap> taps = new ArrayList<>();
+  private double lossChance;
+  private double delayChance;
+  private long delayMillisMax;
+
+  SimNetwork(World world) {
+    this.world = world;
+  }
+
+  /** Loses all that one host sends to another. The other direction still works. */
+  public void cut(String from, String to) {
+    cuts.add(new Wire(from, to));
+  }
+
+  /** Cuts both directions between the sides. A host on neither side still reaches both. */
+  public void partition(Collection<String> side, Collection<String> otherSide) {
+    for (String one : side) {
+      for (String other : otherSide) {
+        cut(one, other);
+        cut(other, one);
+      }
+    }
+  }
+
+  public void setLoss(double chance) {
+    lossChance = chance;
+  }
+
+  /** Holds back that share of all messages, each for up to the given time. */
+  public void setDelay(double chance, long millisMax) {
+    delayChance = chance;
+    delayMillisMax = millisMax;
+  }
+
+  /** Ends every cut, loss and delay. Taps stay. */
+  public void heal() {
+    cuts.clear();
+    lossChance = 0;
+    delayChance = 0;
+  }
+
+  /** Installs a tap, and returns what removes it. */
+  public Runnable tap(Tap tap) {
+    taps.add(tap);
+    return () -> taps.remove(tap);
+  }
+
+  public boolean reaches(String from, String to) {
+    return cuts.isEmpty() || from.equals(to) || !cuts.contains(new Wire(from, to));
+  }
+
+  /** Runs the action when a message between these hosts would arrive, unless it is lost. */
+  public void carry(String from, String to, Runnable arrival) {
+    if (reaches(from, to) && !world.chance(lossChance)) {
+      world.after(travelNanos(), arrival);
+    }
+  }
+
+  void attach(Host host) {
+    hosts.put(host.address(), host);
+  }
+
+  void send(SimProcess sender, String to, byte[] frame) {
+    String from = sender.self();
+    world.trace(Arrays.hashCode(frame));
+    long heldMillis = 0;
+    for (Tap tap : List.copyOf(taps)) {
+      long verdict = tap.intercept(from, to, frame);
+      if (verdict == Tap.DROP) {
+        return;
+      }
+      heldMillis += verdict;
+    }
+    if (!reaches(from, to)) {
+      return;
+    }
+    if (!world.chance(lossChance)) {
+      world.after(heldMillis * MILLISECOND + travelNanos(), () -> deliver(sender, to, frame));
+    } else if (world.chance(0.5)) {
+      reportLoss(sender, to);
+    }
+  }
+
+  void closeConnections(Host host) {
+    Set<String> peers = connections.remove(host.address());
+    for (String peer : peers == null ? List.<String>of() : peers) {
+      SimProcess process = processAt(peer);
+      if (process != null) {
+        reportLoss(process, host.address());
+      }
+    }
+  }
+
+  private void deliver(SimProcess sender, String to, byte[] frame) {
+    SimProcess receiver = processAt(to);
+    Network.Listener listener = receiver == null ? null : receiver.listener();
+    if (listener == null) {
+      reportLoss(sender, to);
+    } else {
+      connections.computeIfAbsent(to, unused -> new LinkedHashSet<>()).add(sender.self());
+      listener.received(sender.self(), frame);
+    }
+  }
+
+  private void reportLoss(SimProcess process, String peer) {
+    carry(
+        peer,
+        process.self(),
+        () -> {
+          Network.Listener listener = process.listener();
+          if (listener != null) {
+            listener.lost(peer);
+          }
+        });
+  }
+
+  private @Nullable SimProcess processAt(String address) {
+    Host host = hosts.get(address);
+    return host == null ? null : host.process();
+  }
+
+  private long travelNanos() {
+    long held = world.chance(delayChance) ? world.random().nextLong(delayMillisMax + 1) : 0;
+    return held * MILLISECOND + world.random().nextLong(50 * MICROSECOND, 700 * MICROSECOND);
+  }
+}

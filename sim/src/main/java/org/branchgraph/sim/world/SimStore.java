@@ -1,0 +1,91 @@
+package org.branchgraph.sim.world;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** A store in memory. A crash takes it back to the last flush, or to some batch since. */
+public final class SimStore implements Store {
+  private final RandomGenerator random;
+
+  /** One tree for each column. An array is never changed once it is stored here. */
+  private @Nullable Treap[] current = new Treap[Column.values().length];
+
+  private @Nullable Treap[] flushed = current;
+
+  /** Drawn evenly from the states since the last flush. */
+  private @Nullable Treap[] sampled = current;
+
+  private int statesSinceFlush = 1;
+
+  public SimStore(RandomGenerator random) {
+    this.random = random;
+  }
+
+  @Override
+  public byte @Nullable [] get(Column column, byte[] key) {
+    byte[] value = Treap.get(current[column.ordinal()], key);
+    return value == null ? null : value.clone();
+  }
+
+  @Override
+  public Cursor scan(KeyRange range) {
+    return new TreapCursor(current[range.column().ordinal()], range);
+  }
+
+  @Override
+  public void write(Batch batch) {
+    @Nullable Treap[] next = current.clone();
+    for (Batch.Change change : batch.changes()) {
+      switch (change) {
+        case Batch.Put(Column column, byte[] key, byte[] value) ->
+            next[column.ordinal()] = Treap.put(next[column.ordinal()], key.clone(), value.clone());
+        case Batch.Delete(Column column, byte[] key) ->
+            clear(next, new KeyRange(column, key, Arrays.copyOf(key, key.length + 1)));
+        case Batch.Clear(KeyRange range) -> clear(next, range);
+      }
+    }
+    current = next;
+    if (random.nextInt(++statesSinceFlush) == 0) {
+      sampled = next;
+    }
+  }
+
+  private static void clear(@Nullable Treap[] trees, KeyRange range) {
+    int column = range.column().ordinal();
+    trees[column] = Treap.clear(trees[column], range.from(), range.to());
+  }
+
+  @Override
+  public void flush() {
+    flushed = current;
+    sampled = current;
+    statesSinceFlush = 1;
+  }
+
+  @Override
+  public long approximateBytes(KeyRange range) {
+    long bytes = 0;
+    try (Cursor cursor = scan(range)) {
+      for (; cursor.valid(); cursor.next()) {
+        bytes += cursor.key().length + cursor.value().length;
+      }
+    }
+    return bytes;
+  }
+
+  @Override
+  public void reclaim(KeyRange range) {
+    // What is deleted takes no space here.
+  }
+
+  void crash() {
+    current = random.nextBoolean() ? flushed : sampled;
+    flush();
+  }
+}
