@@ -1,0 +1,160 @@
+package org.branchgraph.core.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.Link;
+
+/** Builds and takes apart record keys and the keys of stored versions. */
+public final class Keys {
+  public static final String ROOT = "root";
+  public static final int LAYER_BYTES = 4;
+  public static final int STAMP_BYTES = 8;
+
+  private static final int HASH_BYTES = 4;
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private Keys() {}
+
+  public static ByteString header(String id) {
+    return of(id, Part.HEADER);
+  }
+
+  public static ByteString prop(String id, String name) {
+    return of(id, Part.PROP, name);
+  }
+
+  public static ByteString content(String id) {
+    return of(id, Part.CONTENT);
+  }
+
+  public static ByteString condemned(String id) {
+    return of(id, Part.CONDEMNED);
+  }
+
+  public static ByteString sourcesCondemned(String id) {
+    return of(id, Part.SOURCES_CONDEMNED);
+  }
+
+  public static ByteString pardon(String id) {
+    return of(id, Part.PARDON);
+  }
+
+  public static ByteString out(Link link) {
+    return of(link.getSource(), Part.OUT, link.getType(), link.getTarget(), link.getKey());
+  }
+
+  public static ByteString in(Link link) {
+    return of(link.getTarget(), Part.IN, link.getType(), link.getSource(), link.getKey());
+  }
+
+  /** The key of the same link at its other end. */
+  public static ByteString mirrorOf(ByteString linkKey) {
+    Link link = link(linkKey).build();
+    return part(linkKey) == Part.OUT ? in(link) : out(link);
+  }
+
+  /** A key, or with too few texts the prefix of some. */
+  public static ByteString of(String id, Part part, String... texts) {
+    byte[] idBytes = id.getBytes(UTF_8);
+    byte[][] rest = new byte[texts.length][];
+    int size = HASH_BYTES + 2 + idBytes.length + 1;
+    for (int i = 0; i < texts.length; i++) {
+      rest[i] = texts[i].getBytes(UTF_8);
+      size += 2 + rest[i].length;
+    }
+    ByteBuffer key = ByteBuffer.allocate(size).putInt((int) HASHER.hashBytesToLong(idBytes));
+    key.putShort((short) idBytes.length).put(idBytes).put(part.code());
+    for (byte[] text : rest) {
+      key.putShort((short) text.length).put(text);
+    }
+    return UnsafeByteOperations.unsafeWrap(key.array());
+  }
+
+  public static String entity(ByteString key) {
+    return text(key, HASH_BYTES);
+  }
+
+  public static Part part(ByteString key) {
+    return Part.of(key.byteAt(partOffset(key)));
+  }
+
+  /** The length of the prefix that all keys of the entity share. */
+  public static int partOffset(ByteString key) {
+    return HASH_BYTES + 2 + length(key, HASH_BYTES);
+  }
+
+  /** What follows the part: a prop's name, or a link's type, other end and key. */
+  public static List<String> rest(ByteString key) {
+    List<String> texts = new ArrayList<>(3);
+    for (int at = partOffset(key) + 1; at < key.size(); at += 2 + length(key, at)) {
+      texts.add(text(key, at));
+    }
+    return texts;
+  }
+
+  /** The link that a key of either direction names, without its props. */
+  public static Link.Builder link(ByteString key) {
+    List<String> rest = rest(key);
+    Link.Builder link = Link.newBuilder().setType(rest.get(0)).setKey(rest.get(2));
+    return part(key) == Part.OUT
+        ? link.setSource(entity(key)).setTarget(rest.get(1))
+        : link.setSource(rest.get(1)).setTarget(entity(key));
+  }
+
+  /** The hash of the key's entity, from 0 to below 2^32. */
+  public static long hash(ByteString key) {
+    return (long) length(key, 0) << 16 | length(key, 2);
+  }
+
+  public static long position(int layer, ByteString key) {
+    return firstPosition(layer) | hash(key);
+  }
+
+  public static long firstPosition(int layer) {
+    return (long) layer << 32;
+  }
+
+  public static int layerAt(long position) {
+    return (int) (position >> 32);
+  }
+
+  public static byte[] stored(int layer, ByteString key, long stamp) {
+    ByteBuffer stored = ByteBuffer.allocate(LAYER_BYTES + key.size() + STAMP_BYTES).putInt(layer);
+    key.copyTo(stored);
+    return stored.putLong(~stamp).array();
+  }
+
+  /** Sorts just before every stored version of the key. */
+  public static byte[] storedBound(int layer, ByteString key) {
+    ByteBuffer stored = ByteBuffer.allocate(LAYER_BYTES + key.size()).putInt(layer);
+    key.copyTo(stored);
+    return stored.array();
+  }
+
+  public static ByteString recordKey(byte[] stored) {
+    return ByteString.copyFrom(stored, LAYER_BYTES, stored.length - LAYER_BYTES - STAMP_BYTES);
+  }
+
+  public static long stamp(byte[] stored) {
+    return ~ByteBuffer.wrap(stored).getLong(stored.length - STAMP_BYTES);
+  }
+
+  public static int layer(byte[] stored) {
+    return ByteBuffer.wrap(stored).getInt(0);
+  }
+
+  private static int length(ByteString key, int offset) {
+    return (key.byteAt(offset) & 0xff) << 8 | (key.byteAt(offset + 1) & 0xff);
+  }
+
+  private static String text(ByteString key, int offset) {
+    return key.substring(offset + 2, offset + 2 + length(key, offset)).toStringUtf8();
+  }
+}

@@ -1,0 +1,114 @@
+package org.branchgraph.core.graph;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.SetProps;
+import org.branchgraph.api.Value;
+
+/** The stated limits on users' data, and the checks that refuse what breaks them. */
+public final class Limits {
+  /** For ids, types, prop names and link keys. */
+  public static final int NAME_BYTES_MAX = 512;
+
+  public static final int CONTENT_BYTES_MAX = 16 << 20;
+  public static final int TRANSACTION_EDITS_MAX = 100_000;
+  public static final int TRANSACTION_BYTES_MAX = 64 << 20;
+
+  private Limits() {}
+
+  public static void checkId(String id) {
+    if (id.isEmpty()) {
+      throw INVALID_ARGUMENT.because("an entity's id cannot be empty");
+    }
+    checkName("id", id);
+  }
+
+  public static void checkName(String what, String name) {
+    if (name.length() > NAME_BYTES_MAX / 3 && Utf8.encodedLength(name) > NAME_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "the %s '%s' has %d bytes, and the limit is %d"
+              .formatted(
+                  what, Ascii.truncate(name, 40, "..."), Utf8.encodedLength(name), NAME_BYTES_MAX));
+    }
+  }
+
+  public static void check(Edit edit) {
+    switch (edit.getKindCase()) {
+      case CREATE -> checkEntity(edit.getCreate());
+      case PUT -> checkEntity(edit.getPut());
+      case SET -> checkProps(edit.getSet().getId(), edit.getSet().getPropsList());
+      case ADD -> checkAmounts(edit.getAdd());
+      case SET_CONTENT ->
+          checkContent(edit.getSetContent().getId(), edit.getSetContent().getContent());
+      case LINK -> checkLink(edit.getLink());
+      case UNLINK -> checkLink(edit.getUnlink());
+      case DELETE -> checkDeletable(edit.getDelete());
+      case KIND_NOT_SET -> throw INVALID_ARGUMENT.because("an edit is empty or of unknown kind");
+    }
+  }
+
+  private static void checkDeletable(String id) {
+    checkId(id);
+    if (id.equals(Keys.ROOT)) {
+      throw INVALID_ARGUMENT.because("the entity 'root' cannot be deleted");
+    }
+  }
+
+  private static void checkEntity(Entity entity) {
+    checkName("type", entity.getType());
+    checkProps(entity.getId(), entity.getPropsList());
+    checkContent(entity.getId(), entity.getContent());
+  }
+
+  private static void checkLink(Link link) {
+    checkId(link.getTarget());
+    checkName("link type", link.getType());
+    checkName("link key", link.getKey());
+    checkProps(link.getSource(), link.getPropsList());
+  }
+
+  private static void checkContent(String id, ByteString content) {
+    checkId(id);
+    if (content.size() > CONTENT_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "the content of '%s' has %d bytes, and the limit is 16 MiB; split it over entities"
+              .formatted(id, content.size()));
+    }
+  }
+
+  private static void checkProps(String id, List<Prop> props) {
+    checkId(id);
+    for (Prop prop : props) {
+      if (prop.getName().isEmpty()) {
+        throw INVALID_ARGUMENT.because("a prop of '" + id + "' has an empty name");
+      }
+      checkName("prop name", prop.getName());
+      for (Value element : prop.getValue().getList().getValuesList()) {
+        if (element.hasList() || element.getKindCase() == Value.KindCase.KIND_NOT_SET) {
+          throw INVALID_ARGUMENT.because(
+              "the list in prop '%s' of '%s' may hold only bools, numbers, text and bytes"
+                  .formatted(prop.getName(), id));
+        }
+      }
+    }
+  }
+
+  private static void checkAmounts(SetProps add) {
+    checkProps(add.getId(), add.getPropsList());
+    for (Prop prop : add.getPropsList()) {
+      if (!prop.getValue().hasInteger() && !prop.getValue().hasReal()) {
+        throw INVALID_ARGUMENT.because(
+            "only a number can be added to prop '%s' of '%s'"
+                .formatted(prop.getName(), add.getId()));
+      }
+    }
+  }
+}

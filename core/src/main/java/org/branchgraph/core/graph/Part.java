@@ -1,0 +1,34 @@
+package org.branchgraph.core.graph;
+
+/** The kinds of record that an entity has, in key order. The order is part of the stored format. */
+@SuppressWarnings("EnumOrdinal")
+public enum Part {
+  /** Its type and the props that it was created with. The entity exists while this does. */
+  HEADER,
+  /** One prop set or removed since. */
+  PROP,
+  CONTENT,
+  /** The collector means to remove it, or has: see {@link Condemned}. */
+  CONDEMNED,
+  OUT,
+  IN,
+  /** Some entity that links to it is condemned. */
+  SOURCES_CONDEMNED,
+  /** A transaction read it while it was condemned. */
+  PARDON;
+
+  private static final Part[] ALL = values();
+
+  static Part of(byte code) {
+    return ALL[code];
+  }
+
+  public byte code() {
+    return (byte) ordinal();
+  }
+
+  /** The collector's records are no user data, and count only in the layer that holds them. */
+  public boolean isCollectors() {
+    return this == CONDEMNED || this == SOURCES_CONDEMNED || this == PARDON;
+  }
+}

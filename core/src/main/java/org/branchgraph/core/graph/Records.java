@@ -1,0 +1,107 @@
+package org.branchgraph.core.graph;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.net.Protos;
+import org.jspecify.annotations.Nullable;
+
+/** Turns entities and links into records, and back. */
+public final class Records {
+  private Records() {}
+
+  public static Version of(ByteString key, ByteString value) {
+    return Version.newBuilder().setKey(key).setValue(value).build();
+  }
+
+  public static Version of(ByteString key, MessageLite value) {
+    return of(key, value.toByteString());
+  }
+
+  public static Version tombstone(ByteString key) {
+    return Version.newBuilder().setKey(key).build();
+  }
+
+  public static Version header(String id, String type, List<Prop> props) {
+    return of(Keys.header(id), Header.newBuilder().setType(type).addAllProps(tidy(props)).build());
+  }
+
+  public static Version content(String id, ByteString content) {
+    Version.Builder record = Version.newBuilder().setKey(Keys.content(id));
+    if (!content.isEmpty()) {
+      record.setValue(contentRef(content).toByteString()).setContent(content);
+    }
+    return record.build();
+  }
+
+  public static ContentRef contentRef(ByteString content) {
+    byte[] hash = Hashing.xxh3_128().hashBytesTo128Bits(content.toByteArray()).toByteArray();
+    return ContentRef.newBuilder()
+        .setHash(ByteString.copyFrom(hash))
+        .setSize(content.size())
+        .build();
+  }
+
+  /** The value of both of a link's records. */
+  public static ByteString linkValue(Link link) {
+    return LinkProps.newBuilder().addAllProps(tidy(link.getPropsList())).build().toByteString();
+  }
+
+  /** The link that a live record of either direction stands for. */
+  public static Link link(Version version) {
+    LinkProps props = Protos.parse(LinkProps.parser(), version.getValue());
+    return Keys.link(version.getKey()).addAllProps(props.getPropsList()).build();
+  }
+
+  /**
+   * Folds one entity's live records, in key order, into the entity with its props sorted by name;
+   * null if it has no header. Links are passed over.
+   */
+  public static @Nullable Entity entity(String id, List<Version> versions) {
+    if (versions.isEmpty() || Keys.part(versions.getFirst().getKey()) != Part.HEADER) {
+      return null;
+    }
+    Header header = Protos.parse(Header.parser(), versions.getFirst().getValue());
+    Entity.Builder entity = Entity.newBuilder().setId(id).setType(header.getType());
+    List<Prop> props = new ArrayList<>(header.getPropsList());
+    for (Version version : versions) {
+      Part part = Keys.part(version.getKey());
+      if (part == Part.PROP) {
+        props.add(prop(version));
+      } else if (part == Part.CONTENT) {
+        entity.setContent(version.getContent());
+      }
+    }
+    return entity.addAllProps(props.size() == header.getPropsCount() ? props : tidy(props)).build();
+  }
+
+  /** The override that a live prop record stands for. */
+  public static Prop prop(Version version) {
+    return Prop.newBuilder()
+        .setName(Keys.rest(version.getKey()).getFirst())
+        .setValue(Protos.parse(Value.parser(), version.getValue()))
+        .build();
+  }
+
+  /** Sorted by name, with the last value of each, and without the removed. */
+  public static Collection<Prop> tidy(List<Prop> props) {
+    SortedMap<String, Prop> byName = new TreeMap<>();
+    for (Prop prop : props) {
+      if (prop.getValue().getKindCase() == Value.KindCase.KIND_NOT_SET) {
+        byName.remove(prop.getName());
+      } else {
+        byName.put(prop.getName(), prop);
+      }
+    }
+    return byName.values();
+  }
+}

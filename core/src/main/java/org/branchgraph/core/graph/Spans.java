@@ -1,0 +1,113 @@
+package org.branchgraph.core.graph;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Comparator;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.jspecify.annotations.Nullable;
+
+/** Ranges of record keys. */
+public final class Spans {
+  /** The order of record keys. */
+  public static final Comparator<ByteString> ORDER = Spans::compare;
+
+  /** One more than the highest hash. */
+  public static final long HASHES = 1L << 32;
+
+  private static final int HASH_BYTES = 4;
+  private static final ByteString END = ByteString.fromHex("ffffffffff");
+
+  private Spans() {}
+
+  public static Span all() {
+    return hashes(0, HASHES);
+  }
+
+  /** The entities with hashes from one, inclusive, to another, exclusive. */
+  public static Span hashes(long from, long to) {
+    return between(startOfHash(from), startOfHash(to));
+  }
+
+  public static Span entity(String id, Part first, Part last) {
+    ByteString from = Keys.of(id, first);
+    byte[] to = from.toByteArray();
+    to[to.length - 1] = (byte) (last.code() + 1);
+    return between(from, UnsafeByteOperations.unsafeWrap(to));
+  }
+
+  public static Span links(String id, boolean incoming, @Nullable String type) {
+    Part part = incoming ? Part.IN : Part.OUT;
+    return of(type == null ? Keys.of(id, part) : Keys.of(id, part, type));
+  }
+
+  /** The keys that start with this one, which for a whole key is itself alone. */
+  public static Span of(ByteString key) {
+    byte[] to = key.toByteArray();
+    // A key ends in a part, a zero length or UTF-8, so never in 0xff.
+    to[to.length - 1]++;
+    return between(key, UnsafeByteOperations.unsafeWrap(to));
+  }
+
+  public static Span between(ByteString from, ByteString to) {
+    return Span.newBuilder().setFrom(from).setTo(to).build();
+  }
+
+  /** What is left of the span after the page, if anything. */
+  public static @Nullable Span after(Span span, Page page) {
+    return page.getResume().isEmpty() ? null : between(page.getResume(), span.getTo());
+  }
+
+  /** The part of the span that the page covers. */
+  public static Span covered(Span span, Page page) {
+    return page.getResume().isEmpty() ? span : between(span.getFrom(), page.getResume());
+  }
+
+  public static boolean contains(Span span, ByteString key) {
+    return compare(span.getFrom(), key) <= 0 && compare(key, span.getTo()) < 0;
+  }
+
+  /** The hash of the last entity that the span can hold. */
+  public static long lastHash(Span span) {
+    return Keys.hash(span.getTo()) - (span.getTo().size() == HASH_BYTES ? 1 : 0);
+  }
+
+  public static boolean isWithinEntity(Span span) {
+    ByteString from = span.getFrom();
+    if (from.size() <= END.size()) {
+      return false;
+    }
+    int shared = Keys.partOffset(from);
+    return span.getTo().size() > shared && span.getTo().startsWith(from.substring(0, shared));
+  }
+
+  /** The part of the span that lies before a position. */
+  public static Span before(Span span, int layer, long position) {
+    long hash = position - Keys.firstPosition(layer);
+    return lastHash(span) < hash ? span : between(span.getFrom(), startOfHash(hash));
+  }
+
+  /** Where a layer's versions of the span are stored. */
+  public static KeyRange stored(int layer, Span span) {
+    return new KeyRange(
+        Column.GRAPH,
+        Keys.storedBound(layer, span.getFrom()),
+        Keys.storedBound(layer, span.getTo()));
+  }
+
+  private static ByteString startOfHash(long hash) {
+    return hash >= HASHES ? END : ByteString.copyFrom(Ints.toByteArray((int) hash));
+  }
+
+  private static int compare(ByteString left, ByteString right) {
+    int shared = Math.min(left.size(), right.size());
+    for (int i = 0; i < shared; i++) {
+      int order = Byte.compareUnsigned(left.byteAt(i), right.byteAt(i));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return left.size() - right.size();
+  }
+}
