@@ -1,0 +1,44 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.List;
+
+/**
+ * What an operator tells a node.
+ *
+ * @param name for people; nodes know each other by peer address
+ * @param host nodes with the same label share a machine, and so never a shard
+ * @param zone empty if the cluster has no zones
+ * @param seeds peer addresses of a few nodes, in the same order on every node
+ * @param founders the first seed founds a cluster once this many nodes that belong to none, all the
+ *     seeds among them, have greeted it; 0 never founds one
+ * @param rules count only on the node that founds the cluster
+ * @param adminToken likewise: the secret of the first token
+ * @param cacheBytes for inherited records, over all lanes
+ */
+public record NodeSettings(
+    String name,
+    String clientAddress,
+    String host,
+    String zone,
+    List<String> seeds,
+    int founders,
+    Rules rules,
+    String adminToken,
+    long cacheBytes) {
+
+  public NodeSettings {
+    seeds = List.copyOf(seeds);
+    Policy.check(rules, founders);
+    if (seeds.isEmpty()) {
+      throw INVALID_ARGUMENT.because("a node needs at least one seed address, if only its own");
+    }
+  }
+
+  /** Leaves out the token, so that it cannot reach a log. */
+  @Override
+  public String toString() {
+    return "node %s on host %s, seeds %s".formatted(name, host, seeds);
+  }
+}
