@@ -15,6 +15,7 @@ import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.sim.log.Entries.Entry;
 import org.branchgraph.sim.world.SimProcess;
@@ -42,7 +43,7 @@ final class SimLog implements ReplicatedLog {
   private long heardMillis = -ELECTION_MILLIS;
   private long campaignMillis;
   private long applied;
-  private boolean restoring;
+  private @Nullable Snapshot incoming;
   private boolean destroyed;
   private boolean driveDue;
 
@@ -122,8 +123,7 @@ final class SimLog implements ReplicatedLog {
 
   @Override
   public Promise<Done> destroy() {
-    stepDown(entries.term);
-    destroyed = true;
+    silence();
     return lane.offload(
         () -> {
           cluster.erase(this);
@@ -138,6 +138,17 @@ final class SimLog implements ReplicatedLog {
     Promise<Done> refused = new Promise<>();
     refused.fail(WRONG_REPLICA.because("this member does not lead"));
     return refused;
+  }
+
+  void silence() {
+    stepDown(entries.term);
+    destroyed = true;
+  }
+
+  List<KeyRange> ranges() {
+    return incoming != null
+        ? incoming.ranges()
+        : entries.base() == 0 ? List.of() : machine.ranges();
   }
 
   boolean isAlive() {
@@ -159,7 +170,7 @@ final class SimLog implements ReplicatedLog {
       driveSoon();
       campaign(false);
     }
-    if (applied > entries.base() && !restoring && world.chance(cluster.compactionChance())) {
+    if (applied > entries.base() && incoming == null && world.chance(cluster.compactionChance())) {
       store.flush();
       entries.dropBefore(applied);
     }
@@ -168,7 +179,7 @@ final class SimLog implements ReplicatedLog {
 
   /** Unless forced, members that still hear a leader refuse their votes. */
   void campaign(boolean forced) {
-    if (!isAlive() || leader != null || restoring || !entries.voters().contains(self)) {
+    if (!isAlive() || leader != null || incoming != null || !entries.voters().contains(self)) {
       return;
     }
     List<SimLog> supporters = new ArrayList<>();
@@ -230,7 +241,7 @@ final class SimLog implements ReplicatedLog {
   }
 
   void appended(Member from, long term, long previous, Entry joint, List<Entry> sent, long commit) {
-    if (!heardFrom(from, term) || restoring) {
+    if (!heardFrom(from, term) || incoming != null) {
       answer(from, false, committed);
     } else if (entries.accept(previous, joint.term(), sent)) {
       commit(Math.min(commit, previous + sent.size()));
@@ -245,8 +256,11 @@ final class SimLog implements ReplicatedLog {
         snapshot.index() <= committed
             || (snapshot.index() <= entries.last()
                 && entries.at(snapshot.index()).term() == snapshot.entry().term());
-    if (heardFrom(from, term) && !restoring && !hasItsEntry) {
-      restoring = true;
+    if (heardFrom(from, term)
+        && incoming == null
+        && !hasItsEntry
+        && !cluster.isTaken(this, snapshot.ranges())) {
+      incoming = snapshot;
       tellRole();
       machine.restoring();
       lane.schedule(world.random().nextLong(200), () -> install(from, snapshot));
@@ -265,7 +279,7 @@ final class SimLog implements ReplicatedLog {
     entries.reset(snapshot.index(), snapshot.entry());
     applied = snapshot.index();
     committed = applied;
-    restoring = false;
+    incoming = null;
     machine.restored();
     answer(from, false, committed);
   }
@@ -318,7 +332,7 @@ final class SimLog implements ReplicatedLog {
   /** Applies one entry in a task, so that other work runs between entries. */
   private void drive() {
     driveDue = false;
-    if (destroyed || restoring) {
+    if (destroyed || incoming != null) {
       return;
     }
     tellRole();

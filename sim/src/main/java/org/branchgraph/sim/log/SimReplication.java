@@ -2,6 +2,7 @@ package org.branchgraph.sim.log;
 
 import static org.branchgraph.core.runtime.Invariants.check;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.sim.world.SimProcess;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class SimReplication {
   private final Map<Seat, SimLog> open = new LinkedHashMap<>();
   private final Map<Seat, Disk> disks = new HashMap<>();
   private final Set<Identity> everHadState = new HashSet<>();
+  private final Set<Identity> destroyed = new HashSet<>();
   private final Set<Seat> held = new HashSet<>();
   private double compactionChance = 0.01;
 
@@ -98,6 +101,22 @@ public final class SimReplication {
 
   void erase(SimLog log) {
     disks.remove(new Seat(log.group, log.self.getNode()));
+    destroyed.add(new Identity(log.group, log.self));
+  }
+
+  /** Whether another member on the log's node still has state in any of the ranges. */
+  boolean isTaken(SimLog log, List<KeyRange> ranges) {
+    return open.values().stream()
+        .filter(other -> other != log && other.isAlive())
+        .filter(other -> other.self.getNode().equals(log.self.getNode()))
+        .flatMap(other -> other.ranges().stream())
+        .anyMatch(taken -> ranges.stream().anyMatch(range -> overlap(range, taken)));
+  }
+
+  private static boolean overlap(KeyRange one, KeyRange other) {
+    return one.column() == other.column()
+        && Arrays.compareUnsigned(one.from(), other.to()) < 0
+        && Arrays.compareUnsigned(other.from(), one.to()) < 0;
   }
 
   private SimLog open(SimProcess process, int group, Member self, Lane lane, StateMachine machine) {
@@ -114,7 +133,11 @@ public final class SimReplication {
     check(disk.entries().owner.equals(self), "a log is reopened under its own incarnation");
     SimLog log = new SimLog(this, process, group, disk.entries(), lane, machine);
     open.put(seat, log);
-    log.start();
+    if (destroyed.contains(new Identity(group, self))) {
+      log.silence();
+    } else {
+      log.start();
+    }
     return log;
   }
 }

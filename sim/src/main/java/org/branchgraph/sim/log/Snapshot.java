@@ -7,7 +7,7 @@ import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
 /** A machine's state as of an entry, as the batch that puts it in place of whatever is there. */
-record Snapshot(long index, Entries.Entry entry, Batch replacement) {
+record Snapshot(long index, Entries.Entry entry, List<KeyRange> ranges, Batch replacement) {
   static Snapshot of(long index, Entries.Entry entry, Store store, List<KeyRange> ranges) {
     Batch batch = new Batch();
     for (KeyRange range : ranges) {
@@ -18,6 +18,6 @@ record Snapshot(long index, Entries.Entry entry, Batch replacement) {
         }
       }
     }
-    return new Snapshot(index, entry, batch);
+    return new Snapshot(index, entry, ranges, batch);
   }
 }

@@ -1,0 +1,37 @@
+package org.branchgraph.sim.client;
+
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Problem;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/** An error as a user would get it. One that a script does not catch fails the run. */
+public final class ClientError extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  ClientError(Problem problem) {
+    this(problem.getCode(), problem.getMessage());
+  }
+
+  ClientError(ErrorCode code, String message) {
+    super(code + ": " + message);
+    this.code = code;
+    Invariants.check(code != ErrorCode.INTERNAL, "no internal error, such as: " + message);
+  }
+
+  /** The error with which the action ends, or null if it succeeds. */
+  public static @Nullable ErrorCode codeOf(Runnable action) {
+    try {
+      action.run();
+      return null;
+    } catch (ClientError error) {
+      return error.code;
+    }
+  }
+
+  public ErrorCode code() {
+    return code;
+  }
+}

@@ -1,0 +1,103 @@
+package org.branchgraph.sim.client;
+
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Requests;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/** One session stream. Partitions do not touch it; it ends with the node, or when told to. */
+final class Connection {
+  private static final long RENEWAL_MILLIS = 15_000;
+
+  private final Lane lane;
+  private final Server.Door door;
+  private final Map<Long, Promise<Reply>> waiting = new LinkedHashMap<>();
+  private Server.@Nullable Stream stream;
+  private long lastId;
+  private long now;
+  private boolean open = true;
+  private boolean draining;
+
+  Connection(Lane lane, Server.Door door, Caller caller) {
+    this.lane = lane;
+    this.door = door;
+    door.lane().execute(() -> stream = door.sessions().open(caller, this::carryBack));
+    door.process().ended().onDone(unused -> lane.execute(this::close));
+    lane.schedule(RENEWAL_MILLIS, this::renew);
+  }
+
+  boolean takesNewWork() {
+    return open && !draining;
+  }
+
+  /** The cluster's clock as last heard, or 0 before the node has spoken. */
+  long now() {
+    return now;
+  }
+
+  /** Fails if the connection ends first. */
+  Promise<Reply> send(Request.Builder request) {
+    Promise<Reply> reply = new Promise<>();
+    if (open) {
+      waiting.put(++lastId, reply);
+      post(request.setId(lastId));
+    } else {
+      reply.fail(NO_REPLY.because("the connection has ended"));
+    }
+    return reply;
+  }
+
+  void post(Request.Builder request) {
+    transmit(Requests.newBuilder().addRequests(request).build());
+  }
+
+  void close() {
+    if (open) {
+      open = false;
+      onNode(end -> end.close().run());
+      waiting.values().forEach(reply -> reply.fail(NO_REPLY.because("the connection ended")));
+      waiting.clear();
+    }
+  }
+
+  private void renew() {
+    if (open) {
+      transmit(Requests.getDefaultInstance());
+      lane.schedule(RENEWAL_MILLIS, this::renew);
+    }
+  }
+
+  private void transmit(Requests requests) {
+    if (open) {
+      onNode(end -> end.receive().accept(requests));
+    }
+  }
+
+  private void onNode(Consumer<Server.Stream> action) {
+    door.lane().execute(() -> action.accept(Invariants.present(stream, "an open session")));
+  }
+
+  private void carryBack(Replies replies) {
+    lane.execute(
+        () -> {
+          now = Math.max(now, replies.getNow());
+          draining |= replies.getDraining();
+          for (Reply reply : replies.getRepliesList()) {
+            Promise<Reply> caller = waiting.remove(reply.getId());
+            if (caller != null) {
+              caller.complete(reply);
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,187 @@
+package org.branchgraph.sim.client;
+
+import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
+
+import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchList;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
+
+/** One user's access to a cluster. Any number of the script's fibers may share it. */
+public final class SimClient {
+  private static final long GRACE_MILLIS = 500;
+  private static final long RETRY_MILLIS = 50;
+
+  private final World world;
+  private final Lane lane;
+  private final List<? extends Server> servers;
+  private final Caller caller;
+  private final long id;
+  private final Map<Integer, Long> lastCommits = new HashMap<>();
+  private long timeoutMillis = 10_000;
+  private long sequence;
+  private @Nullable Connection connection;
+
+  public SimClient(World world, List<? extends Server> servers, Caller caller) {
+    this.world = world;
+    this.servers = servers;
+    this.caller = caller;
+    lane = world.lane();
+    id = world.random().nextLong();
+  }
+
+  public SimClient withTimeout(long millis) {
+    timeoutMillis = millis;
+    return this;
+  }
+
+  public SimBranch branch(String name) {
+    return new SimBranch(this, call(BranchesGrpc.getGetBranchMethod(), named(name)));
+  }
+
+  /** This client's handle on a branch that another client has. */
+  public SimBranch branch(SimBranch other) {
+    return new SimBranch(this, other.info());
+  }
+
+  public List<BranchInfo> branches() {
+    List<BranchInfo> all = new ArrayList<>();
+    ListBranchesRequest.Builder request = ListBranchesRequest.newBuilder();
+    do {
+      BranchList page = call(BranchesGrpc.getListBranchesMethod(), request.build());
+      all.addAll(page.getBranchesList());
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty());
+    return all;
+  }
+
+  public void deleteBranch(String name) {
+    call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+  }
+
+  /** Makes a unary call, again and again while the cluster is unavailable, up to the timeout. */
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return persist(() -> callOnce(method, request));
+  }
+
+  /** Makes a unary call once, on any node that is up. */
+  public <Q, R> R callOnce(MethodDescriptor<Q, R> method, Q request) {
+    Server.Door door = anyDoor();
+    long millis = timeoutMillis;
+    Promise<R> reply =
+        lane.on(
+            door.lane(),
+            () -> door.api().call(method, caller, request, door.lane().deadline(millis)));
+    door.process().ended().onDone(unused -> reply.fail(Failure.Kind.NO_REPLY.because("node died")));
+    try {
+      return reply.await(lane.deadline(millis + GRACE_MILLIS), "a reply");
+    } catch (Failure failure) {
+      throw new ClientError(failure.toProblem());
+    }
+  }
+
+  /** Drops the connection, with its open transactions. The next one may go to another node. */
+  public void disconnect() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  World world() {
+    return world;
+  }
+
+  long timeoutMillis() {
+    return timeoutMillis;
+  }
+
+  long nextNumber() {
+    return ++sequence;
+  }
+
+  CommitId newCommitId(Connection via) {
+    return CommitId.newBuilder().setClient(id).setSequence(nextNumber()).setSent(via.now()).build();
+  }
+
+  long lastCommit(int branch) {
+    return lastCommits.getOrDefault(branch, 0L);
+  }
+
+  void committed(int branch, long stamp) {
+    lastCommits.merge(branch, stamp, Math::max);
+  }
+
+  /** A connection on which the node has spoken. */
+  Connection connection() {
+    if (connection == null || !connection.takesNewWork()) {
+      connection = new Connection(lane, anyDoor(), caller);
+    }
+    Connection current = connection;
+    for (int waited = 0; current.now() == 0; waited++) {
+      if (waited > GRACE_MILLIS || !current.takesNewWork()) {
+        current.close();
+        throw new ClientError(UNAVAILABLE, "the node does not answer");
+      }
+      lane.sleep(1);
+    }
+    return current;
+  }
+
+  /** Returns null if the connection ended or stayed silent, and then gives it up. */
+  @Nullable Reply exchange(Connection via, Request.Builder request) {
+    request.setTimeoutMillis((int) timeoutMillis);
+    try {
+      return via.send(request).await(lane.deadline(timeoutMillis + GRACE_MILLIS), "a reply");
+    } catch (Failure failure) {
+      via.close();
+      return null;
+    }
+  }
+
+  <T> T persist(Supplier<T> attempt) {
+    Deadline deadline = lane.deadline(timeoutMillis);
+    while (true) {
+      try {
+        return attempt.get();
+      } catch (ClientError error) {
+        if (error.code() != UNAVAILABLE || deadline.passed()) {
+          throw error;
+        }
+        lane.sleep(RETRY_MILLIS);
+      }
+    }
+  }
+
+  private Server.Door anyDoor() {
+    int first = world.random().nextInt(servers.size());
+    for (int i = 0; i < servers.size(); i++) {
+      Server.Door door = servers.get((first + i) % servers.size()).door();
+      if (door != null) {
+        return door;
+      }
+    }
+    lane.sleep(RETRY_MILLIS);
+    throw new ClientError(UNAVAILABLE, "no node is up");
+  }
+
+  private static BranchName named(String name) {
+    return BranchName.newBuilder().setName(name).build();
+  }
+}
