@@ -1,0 +1,64 @@
+"""The Python client of Branchgraph, a distributed graph store with branches.
+
+import branchgraph
+
+db = branchgraph.connect("client.json")
+with db.branch("main").transaction("strong") as tx:
+    tx.create("reach/1", type="Reach", props={"flow": 3.5})
+    tx.link("root", "contains", "reach/1")
+"""
+
+from branchgraph._branch import Branch
+from branchgraph._compare import (
+    Digest,
+    EntityChange,
+    EntityState,
+    LinkChange,
+    MergeConflict,
+    MergeResult,
+    Revision,
+    Row,
+)
+from branchgraph._database import Database, connect
+from branchgraph._errors import (
+    AlreadyExists,
+    Conflict,
+    Denied,
+    Error,
+    Expired,
+    InvalidArgument,
+    NotFound,
+    OutcomeUnknown,
+    StillLinked,
+    Unavailable,
+)
+from branchgraph._transaction import Transaction
+from branchgraph._values import Entity, Link, Value
+
+__all__ = [
+    "AlreadyExists",
+    "Branch",
+    "Conflict",
+    "Database",
+    "Denied",
+    "Digest",
+    "Entity",
+    "EntityChange",
+    "EntityState",
+    "Error",
+    "Expired",
+    "InvalidArgument",
+    "Link",
+    "LinkChange",
+    "MergeConflict",
+    "MergeResult",
+    "NotFound",
+    "OutcomeUnknown",
+    "Revision",
+    "Row",
+    "StillLinked",
+    "Transaction",
+    "Unavailable",
+    "Value",
+    "connect",
+]

@@ -1,0 +1,197 @@
+"""Branches, as users see them."""
+
+import itertools
+import secrets
+from collections.abc import Callable, Iterable, Iterator
+from datetime import datetime, timedelta, timezone
+from time import monotonic
+from typing import TYPE_CHECKING, Literal, TypeVar
+
+from branchgraph import _compare, _values
+from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
+from branchgraph._conversation import Conversation, Route
+from branchgraph._errors import Conflict, NodeLost
+from branchgraph._nodes import backoff
+from branchgraph._transaction import Transaction
+from branchgraph._values import text
+from branchgraph.v1 import branches_pb2 as pb
+from branchgraph.v1.compare_pb2 import Snapshot
+from branchgraph.v1.transactions_pb2 import Begin
+
+if TYPE_CHECKING:
+    from branchgraph._database import Database
+
+T = TypeVar("T")
+Isolation = Literal["strong", "weak"]
+When = int | str | datetime
+"""A stamp, a tag's name, or a time: a datetime, or ISO 8601 text with a zone."""
+
+_RETRIES_MAX = 1000
+_LOST_NODES_MAX = 3
+_IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain nothing by waiting.
+
+
+class Branch:
+    """A branch of the graph. May be shared between threads."""
+
+    def __init__(self, database: "Database", info: pb.BranchInfo, route: Route) -> None:
+        self.name: str = info.name
+        self.parent: str | None = info.parent or None
+        """The name of the branch that this one was forked from."""
+        self.forked_at: int | None = info.forked_at or None
+        """The parent's stamp that this branch began with."""
+        self.mirror: bool = info.mirror
+        self._database = database
+        self._route = route
+        self._nodes = route.nodes
+
+    def __repr__(self) -> str:
+        return f"Branch({self.name!r})"
+
+    def transaction(
+        self, isolation: Isolation = "strong", *, at: When | None = None, after: int | None = None
+    ) -> Transaction:
+        """Begins a transaction. Nothing is sent before its first read or its commit.
+
+        A strong one is serializable, and may raise Conflict. A weak one reads a recent snapshot
+        and never conflicts. `at` reads the past, and cannot write. `after` demands a snapshot that
+        holds that stamp, such as another client's commit.
+        """
+        begin = self._begin(isolation)
+        begin.at = self._stamp(at)
+        begin.after = 0 if after is None else _values.whole("after", after, 0)
+        return Transaction(Conversation(self._route, begin, rerunnable=False), self._database)
+
+    def run(self, work: Callable[[Transaction], T], isolation: Isolation = "strong") -> T:
+        """Runs a function in a transaction, commits, and returns the function's result.
+
+        After a conflict, or the loss of the node before the commit, the function runs again, so it
+        should have no other effects.
+        """
+        begin = self._begin(isolation)
+        lost_nodes = itertools.count(1)
+        while True:
+            started_at = monotonic()
+            conversation = Conversation(self._route, begin, rerunnable=True)
+            try:
+                with Transaction(conversation, self._database) as transaction:
+                    result = work(transaction)
+                return result
+            except Conflict:
+                begin.retries += 1
+                if begin.retries > _RETRIES_MAX:
+                    raise
+            except NodeLost:
+                # A node that died is worth another run; a cluster that used up the time is not.
+                slow = monotonic() - started_at > self._nodes.config.timeout / 2
+                if slow or next(lost_nodes) > _LOST_NODES_MAX:
+                    raise
+            if begin.retries > _IMMEDIATE_RETRIES:
+                backoff(begin.retries - _IMMEDIATE_RETRIES - 1)
+
+    def fork(
+        self, name: str, at: When | None = None, *, ttl: float | timedelta | None = None
+    ) -> "Branch":
+        """Forks a branch, by default with every commit acknowledged so far.
+
+        With `ttl`, in seconds, the fork is deleted that long after it was made.
+        """
+        return self.fork_many([text("a branch's name", name)], at, ttl=ttl)[0]
+
+    def fork_many(
+        self, names: Iterable[str], at: When | None = None, *, ttl: float | timedelta | None = None
+    ) -> list["Branch"]:
+        """Makes all the forks at one stamp, or none."""
+        request = pb.ForkRequest(
+            parent=self._route.branch,
+            names=_values.texts("the names", names),
+            at=self._stamp(at),
+            ttl_millis=_values.ttl_millis(ttl),
+            request_id=secrets.randbits(64),
+        )
+        if not request.names:
+            return []
+        forks = self._nodes.call("Branches/Fork", request, pb.BranchList)
+        return [self._database._branch(info) for info in forks.branches]
+
+    def set_ttl(self, ttl: float | timedelta | None) -> None:
+        """Has the branch deleted this many seconds from now, or never."""
+        request = pb.AlterBranchRequest(name=self.name, ttl_millis=_values.ttl_millis(ttl))
+        self._nodes.call("Branches/AlterBranch", request, pb.BranchInfo)
+
+    def protect(self, writers: Iterable[str]) -> None:
+        """Lets only these users write the branch. An empty list lifts the protection."""
+        users = pb.AlterBranchRequest.Writers(users=_values.texts("the writers", writers))
+        request = pb.AlterBranchRequest(name=self.name, writers=users)
+        self._nodes.call("Branches/AlterBranch", request, pb.BranchInfo)
+
+    def tag(self, name: str, at: When | None = None) -> int:
+        """Keeps a state readable under a name, beyond retention, and returns its stamp."""
+        request = self._tag(name)
+        request.stamp = self._stamp(at)
+        return self._nodes.call("Branches/CreateTag", request, pb.Tag).stamp
+
+    def delete_tag(self, name: str) -> None:
+        self._nodes.call("Branches/DeleteTag", self._tag(name), pb.Tag)
+
+    def tags(self) -> dict[str, int]:
+        """The stamps of this branch's tags, by name."""
+        listing = self._nodes.call("Branches/ListTags", pb.BranchName(name=self.name), pb.TagList)
+        return {tag.name: tag.stamp for tag in listing.tags}
+
+    def stamp_of(self, when: When) -> int:
+        """The stamp for a tag or a time. A datetime without a zone is local time."""
+        if isinstance(when, datetime):
+            when = when.astimezone(timezone.utc).isoformat()
+        if not isinstance(when, str):
+            return _values.whole("the stamp", when, 1)
+        request = pb.FindStampRequest(branch=self.name, when=text("a tag or time", when))
+        return self._nodes.call("Branches/FindStamp", request, pb.Tag).stamp
+
+    def digest(self, at: When | None = None) -> Digest:
+        """A hash of the visible state, equal for equal graphs on any cluster."""
+        return _compare.digest(self._nodes, self._snapshot(at))
+
+    def diff(
+        self, other: "Branch | str", *, at: When | None = None, other_at: When | None = None
+    ) -> Iterator[EntityChange | LinkChange]:
+        """What differs, with this branch as `before` and the other as `after`."""
+        after = self._other(other)._snapshot(other_at)
+        return _compare.diff(self._nodes, self._snapshot(at), after)
+
+    def merge_into(
+        self,
+        target: "Branch | str",
+        *,
+        prefer: Literal["source", "target"] | None = None,
+        dry_run: bool = False,
+    ) -> MergeResult:
+        """Merges this branch's changes into another, in one commit.
+
+        Raises MergeConflict, and changes nothing, if there are conflicts and no side is preferred.
+        """
+        into = self._other(target)
+        result = _compare.merge(self._nodes, self.name, into.name, prefer, dry_run)
+        into._route.committed(result.stamp or 0)
+        return result
+
+    def history(self, id: str) -> Iterator[Revision]:
+        """The stored changes to an entity's type, props and content, newest first."""
+        return _compare.history(self._nodes, self.name, text("an id", id))
+
+    def _begin(self, isolation: Isolation) -> Begin:
+        if isolation not in ("strong", "weak"):
+            raise _values.refusal("the isolation", isolation, "'strong' or 'weak'")
+        return Begin(branch=self._route.branch, strong=isolation == "strong")
+
+    def _stamp(self, when: When | None) -> int:
+        return 0 if when is None else self.stamp_of(when)
+
+    def _snapshot(self, at: When | None) -> Snapshot:
+        return _compare.snapshot(self._nodes, self.name, self._stamp(at))
+
+    def _tag(self, name: str) -> pb.Tag:
+        return pb.Tag(branch=self.name, name=text("a tag's name", name))
+
+    def _other(self, branch: "Branch | str") -> "Branch":
+        return branch if isinstance(branch, Branch) else self._database.branch(branch)

@@ -1,0 +1,214 @@
+"""Questions about whole snapshots: digests, differences, merges, histories and tables."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from typing import Any
+
+from branchgraph import _values
+from branchgraph._errors import Error
+from branchgraph._nodes import Nodes
+from branchgraph._values import Link, decode_link, decode_props
+from branchgraph.v1 import compare_pb2, merge_pb2
+
+_MERGE_TIMEOUT = 3600.0  # A merge is one commit of any size.
+_SIDES = {
+    None: merge_pb2.MergeRequest.NEITHER,
+    "source": merge_pb2.MergeRequest.SOURCE,
+    "target": merge_pb2.MergeRequest.TARGET,
+}
+
+
+@dataclass(frozen=True)
+class Digest:
+    """A hash of a snapshot, equal for equal graphs on any cluster."""
+
+    digest: str
+    entities: int
+    links: int
+    stamp: int
+
+
+@dataclass(frozen=True)
+class EntityState:
+    type: str
+    props: dict[str, Any]
+    content_size: int
+    content_hash: bytes
+
+
+@dataclass(frozen=True)
+class EntityChange:
+    """`before` is None for an entity that was added, and `after` for one that was removed."""
+
+    id: str
+    before: EntityState | None
+    after: EntityState | None
+
+
+@dataclass(frozen=True)
+class LinkChange:
+    """`before` is None for a link that was added, and `after` for one that was removed."""
+
+    before: Link | None
+    after: Link | None
+
+
+@dataclass(frozen=True)
+class Revision:
+    """One change to an entity, made on `branch`: the one asked for, or an ancestor."""
+
+    stamp: int
+    time: datetime
+    branch: str
+    before: EntityState | None
+    after: EntityState | None
+
+
+@dataclass(frozen=True)
+class Row:
+    """One entity on one branch. `props` is None if the branch has no such entity."""
+
+    branch: str
+    stamp: int
+    id: str
+    props: dict[str, Any] | None
+
+
+@dataclass(frozen=True)
+class MergeResult:
+    """What a merge changed.
+
+    `stamp` is None if it changed nothing because of conflicts or a dry run. `conflicts` holds the
+    first 1,000, each with the keys kind, id, name, base, source and target.
+    """
+
+    stamp: int | None
+    entities: int
+    links: int
+    conflicts: list[dict[str, str]]
+    conflict_count: int
+
+
+class MergeConflict(Error):
+    """Both sides changed the same thing, so nothing was merged. `result` lists the conflicts."""
+
+    def __init__(self, result: MergeResult) -> None:
+        super().__init__(result)
+        self.result = result
+
+    def __str__(self) -> str:
+        return (
+            f"{self.result.conflict_count} conflicts, the first being {self.result.conflicts[0]};"
+            " settle them, or pass prefer='source' or 'target'"
+        )
+
+
+def snapshot(nodes: Nodes, branch: str, at: int) -> compare_pb2.Snapshot:
+    request = compare_pb2.SnapshotsRequest(branches=[branch], at=at)
+    return nodes.call("Compare/Snapshots", request, compare_pb2.SnapshotList).snapshots[0].snapshot
+
+
+def digest(nodes: Nodes, of: compare_pb2.Snapshot) -> Digest:
+    request = compare_pb2.PageRequest(to=of)
+    high = low = entities = links = 0
+    while True:
+        page = nodes.call("Compare/Digest", request, compare_pb2.DigestPage)
+        high, low = (high + page.high) % 2**64, (low + page.low) % 2**64
+        entities, links = entities + page.entities, links + page.links
+        if not page.HasField("rest"):
+            return Digest(f"{high:016x}{low:016x}", entities, links, of.stamp)
+        request.range.CopyFrom(page.rest)
+
+
+def diff(
+    nodes: Nodes, before: compare_pb2.Snapshot, after: compare_pb2.Snapshot
+) -> Iterator[EntityChange | LinkChange]:
+    request = compare_pb2.PageRequest(to=after)
+    getattr(request, "from").CopyFrom(before)
+    while True:
+        page = nodes.call("Compare/Diff", request, compare_pb2.DiffPage)
+        yield from map(_entity_change, page.entities)
+        for link in page.links:
+            yield LinkChange(
+                decode_link(link.before) if link.HasField("before") else None,
+                decode_link(link.after) if link.HasField("after") else None,
+            )
+        if not page.HasField("rest"):
+            return
+        request.range.CopyFrom(page.rest)
+
+
+def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
+    request = compare_pb2.HistoryRequest(branch=branch, id=id, limit=1000)
+    while True:
+        page = nodes.call("Compare/History", request, compare_pb2.Revisions)
+        for revision in page.revisions:
+            change = _entity_change(revision.change)
+            time = datetime.fromtimestamp(revision.unix_millis / 1000, timezone.utc)
+            yield Revision(revision.stamp, time, revision.branch, change.before, change.after)
+        if not page.more:
+            return
+        request.before = page.revisions[-1].stamp
+
+
+def merge(nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: bool) -> MergeResult:
+    if prefer not in (None, "source", "target"):
+        raise _values.refusal("prefer", prefer, "'source' or 'target'")
+    request = merge_pb2.MergeRequest(
+        source=source, target=target, prefer=_SIDES[prefer], dry_run=bool(dry_run)
+    )
+    timeout = max(nodes.config.timeout, _MERGE_TIMEOUT)
+    reply = nodes.call("Merges/Merge", request, merge_pb2.MergeResult, timeout)
+    conflicts = [
+        {field.name: getattr(conflict, field.name) for field in conflict.DESCRIPTOR.fields}
+        for conflict in reply.conflicts
+    ]
+    result = MergeResult(
+        reply.stamp or None, reply.entities, reply.links, conflicts, reply.conflict_count
+    )
+    if result.stamp is None and not dry_run:
+        raise MergeConflict(result)
+    return result
+
+
+def rows(nodes: Nodes, branches: list[str], ids: list[str], props: list[str]) -> list[Row]:
+    request = compare_pb2.TableRequest(branches=branches, ids=ids, props=props)
+    table: list[Row] = []
+    while True:
+        page = nodes.call("Compare/Table", request, compare_pb2.TablePage)
+        table += (
+            Row(row.branch, row.stamp, row.id, decode_props(row.props) if row.found else None)
+            for row in page.rows
+        )
+        if not page.cursor:
+            return table
+        request.cursor = page.cursor
+
+
+def frame(table: list[Row], props: list[str]) -> Any:
+    """The rows as a DataFrame indexed by branch and id. Raises ImportError without pandas."""
+    import pandas
+
+    columns = {}
+    for name in props or sorted({name for row in table for name in row.props or ()}):
+        values = [(row.props or {}).get(name) for row in table]
+        # By itself, pandas would turn integers with gaps into floats, and round the large ones.
+        gappy_integers = {type(value) for value in values} == {int, type(None)}
+        columns[name] = pandas.array(values, dtype="Int64") if gappy_integers else values
+    index = [[row.branch for row in table], [row.id for row in table]]
+    return pandas.DataFrame(columns, pandas.MultiIndex.from_arrays(index, names=["branch", "id"]))
+
+
+def _entity_change(change: compare_pb2.EntityChange) -> EntityChange:
+    return EntityChange(
+        change.id,
+        _state(change.before) if change.HasField("before") else None,
+        _state(change.after) if change.HasField("after") else None,
+    )
+
+
+def _state(state: compare_pb2.EntityState) -> EntityState:
+    return EntityState(
+        state.type, decode_props(state.props), state.content_size, state.content_hash
+    )

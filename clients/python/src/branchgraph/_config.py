@@ -1,0 +1,65 @@
+"""How to reach a cluster."""
+
+import json
+import os
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from branchgraph import _values
+from branchgraph._errors import InvalidArgument
+
+_ADDRESS = re.compile(r"([\w.-]+|\[[\w:.%]+]):\d{1,5}", re.ASCII)
+_TOKEN = re.compile(r"[!-~]*")
+_TIMEOUT_MAX = 24 * 86_400
+
+
+@dataclass(frozen=True)
+class Config:
+    nodes: list[str]
+    token: str = field(repr=False)
+    ca: str
+    pinned: bool
+    timeout: float
+
+
+def load(
+    path: str | os.PathLike[str] | None,
+    nodes: Iterable[str] | None,
+    token: str | None,
+    timeout: float,
+) -> Config:
+    """Reads a client.json, and lets the arguments override it."""
+    path = path or os.environ.get("BRANCHGRAPH_CONFIG")
+    if not path and nodes is None:
+        raise InvalidArgument("pass the path of a client.json, or set BRANCHGRAPH_CONFIG")
+    saved = _read(path) if path else {}
+    addresses = _values.texts("nodes", saved.get("nodes") if nodes is None else nodes)
+    if not addresses:
+        raise InvalidArgument("no nodes are named; give at least one as host:port")
+    for address in addresses:
+        if not _ADDRESS.fullmatch(address):
+            raise _values.refusal("a node's address", address, "host:port")
+    secret = (saved.get("token") or "") if token is None else token
+    if not isinstance(secret, str) or not _TOKEN.fullmatch(secret):
+        raise InvalidArgument("the token holds spaces or other stray characters; copy it again")
+    return Config(
+        nodes=addresses,
+        token=secret,
+        ca=_values.text("ca", saved.get("ca") or ""),
+        pinned=nodes is not None,
+        timeout=min(_values.seconds("timeout", timeout), _TIMEOUT_MAX),
+    )
+
+
+def _read(path: str | os.PathLike[str]) -> dict[str, Any]:
+    try:
+        saved = json.loads(Path(path).read_bytes())
+    except (OSError, TypeError, ValueError) as error:
+        message = f"cannot read {path} ({error}); `branchgraph up` writes a client.json"
+        raise InvalidArgument(message) from None
+    if not isinstance(saved, dict):
+        raise InvalidArgument(f"{path} holds no JSON object; is it a client.json?")
+    return saved

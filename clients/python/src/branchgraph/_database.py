@@ -1,0 +1,126 @@
+"""The entry point."""
+
+import os
+import weakref
+from collections.abc import Iterable
+from typing import Any
+
+from google.protobuf.message import Message
+
+from branchgraph import _compare, _config, _values
+from branchgraph._branch import Branch
+from branchgraph._compare import Row
+from branchgraph._conversation import Route
+from branchgraph._nodes import Nodes
+from branchgraph._session import M
+from branchgraph.v1 import branches_pb2 as pb
+
+
+def connect(
+    config: str | os.PathLike[str] | None = None,
+    *,
+    nodes: Iterable[str] | None = None,
+    token: str | None = None,
+    timeout: float = 10.0,
+) -> "Database":
+    """Returns a client of the cluster that a client.json describes. It connects when first used.
+
+    `config` defaults to $BRANCHGRAPH_CONFIG. With `nodes`, it uses those nodes and no others.
+    `timeout`, in seconds, holds for each call.
+    """
+    return Database(_config.load(config, nodes, token, timeout))
+
+
+class Database:
+    """A client of one cluster. May be shared between threads.
+
+    It closes by itself once it, its branches and its transactions are no longer referred to.
+    """
+
+    def __init__(self, config: _config.Config) -> None:
+        self._nodes = Nodes(config)
+        self._routes: dict[int, Route] = {}
+        # Also runs at exit, before the interpreter stops gRPC's threads in mid-call.
+        self._finalizer = weakref.finalize(self, self._nodes.close)
+
+    def __enter__(self) -> "Database":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends all open transactions."""
+        self._finalizer()
+
+    def branch(self, name: str) -> Branch:
+        """Looks a branch up. Keep the result: each look-up is a call."""
+        return self._branch(self.call("Branches/GetBranch", _named(name), pb.BranchInfo))
+
+    def branches(self) -> list[Branch]:
+        request = pb.ListBranchesRequest()
+        branches: list[Branch] = []
+        while True:
+            page = self.call("Branches/ListBranches", request, pb.BranchList)
+            branches += map(self._branch, page.branches)
+            if not page.cursor:
+                return branches
+            request.cursor = page.cursor
+
+    def delete_branch(self, name: str) -> None:
+        """Deletes a branch and frees its name. Its forks are unharmed."""
+        self.call("Branches/DeleteBranch", _named(name), pb.BranchInfo)
+
+    def undelete_branch(self, name: str) -> Branch:
+        """Brings back the most recently deleted branch of this name, within retention."""
+        return self._branch(self.call("Branches/UndeleteBranch", _named(name), pb.BranchInfo))
+
+    def rows(
+        self,
+        branches: str | Iterable[str | Branch],
+        ids: Iterable[str],
+        props: Iterable[str] = (),
+    ) -> list[Row]:
+        """Reads the same entities in many branches, which are given as names or globs.
+
+        Without `props`, it reads all. The rows of one branch come from one snapshot.
+        """
+        given = [branches] if isinstance(branches, str) else branches
+        names = (branch.name if isinstance(branch, Branch) else branch for branch in given)
+        return _compare.rows(
+            self._nodes,
+            _values.texts("the branches", names),
+            _values.texts("the ids", ids),
+            _values.texts("the props", props),
+        )
+
+    def table(
+        self,
+        branches: str | Iterable[str | Branch],
+        ids: Iterable[str],
+        props: Iterable[str] = (),
+    ) -> Any:
+        """`rows` as a pandas DataFrame indexed by branch and id; without pandas, as they are."""
+        columns = _values.texts("the props", props)
+        rows = self.rows(branches, ids, columns)
+        try:
+            return _compare.frame(rows, columns)
+        except ImportError:
+            return rows
+
+    def call(
+        self, method: str, request: Message, reply: type[M], timeout: float | None = None
+    ) -> M:
+        """Makes any unary call of the API, such as "Branches/GetBranch"; see `branchgraph.v1`.
+
+        While the timeout lasts, it is sent again to another node if one is lost or unavailable.
+        """
+        return self._nodes.call(method, request, reply, timeout)
+
+    def _branch(self, info: pb.BranchInfo) -> Branch:
+        route = self._routes.setdefault(info.id, Route(self._nodes, info.id, info.best_node))
+        return Branch(self, info, route)
+
+
+def _named(name: str) -> pb.BranchName:
+    return pb.BranchName(name=_values.text("a branch's name", name))

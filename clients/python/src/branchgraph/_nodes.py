@@ -1,0 +1,192 @@
+"""The nodes that the client may use, the choice among them, and a call's tries."""
+
+import itertools
+import os
+import random
+import secrets
+import threading
+import time
+from collections.abc import Callable
+from time import monotonic
+
+from google.protobuf.message import Message
+
+from branchgraph._config import Config
+from branchgraph._errors import InvalidArgument, Unavailable
+from branchgraph._session import M, Session
+
+_PROBE_GAP = 0.5
+_SHUN_TIME = 5.0
+_SLOW = 0.5
+_RESERVE = 0.15
+_CLOSED = "the database was closed; connect again"
+
+# Its own generator: the client neither follows nor disturbs a user's random.seed().
+_random = random.Random()
+
+
+def backoff(earlier_waits: int) -> None:
+    """Sleeps for a random time that doubles with each earlier wait, up to 128 ms."""
+    time.sleep(_random.uniform(0, 0.001 * 2 ** min(earlier_waits, 7)))
+
+
+class Node:
+    """What the client knows of one node's health."""
+
+    def __init__(self, address: str, nodes: "Nodes") -> None:
+        self.address = address
+        self.shunned_until = 0.0
+        self._nodes = nodes
+        self._lock = threading.Lock()
+        self._session: Session | None = None
+        self._failed_before = False
+
+    def session(self) -> Session:
+        """The open session, or a new one."""
+        with self._lock:
+            if self._nodes.closed:
+                raise InvalidArgument(_CLOSED)
+            if self._session is None or self._session.end is not None:
+                self._failed_before = self._session is not None
+                self._session = Session(
+                    self.address, self._nodes.config, lambda: self._nodes.has_alternative_to(self)
+                )
+            return self._session
+
+    def is_healthy(self) -> bool:
+        """Whether new work should come here. A failed node is probed in the background."""
+        session = self._session
+        if session is None:
+            return True
+        if session.end is not None:
+            if monotonic() - session.opened_at > _PROBE_GAP:
+                self.session()
+            return False
+        return (
+            (session.greeted or not self._failed_before)
+            and not session.is_silent()
+            and not session.draining
+            and monotonic() >= self.shunned_until
+        )
+
+    def is_responsive(self) -> bool:
+        """Whether it answers at all, healthy or not."""
+        session = self._session
+        return bool(session and session.greeted and not session.end and not session.is_silent())
+
+    def close(self) -> None:
+        with self._lock:
+            session = self._session
+        if session is not None:
+            session.close(InvalidArgument(_CLOSED))
+
+
+class Nodes:
+    def __init__(self, config: Config) -> None:
+        self.config = config
+        self.closed = False
+        self.client_id = secrets.randbits(64)
+        self.sequence = itertools.count(1)
+        self._process = os.getpid()
+        self._by_address = {address: Node(address, self) for address in config.nodes}
+        # Serves whatever has no better place, so that a small client needs one connection.
+        self._home = _random.choice(list(self._by_address.values()))
+
+    def __len__(self) -> int:
+        return len(self._by_address)
+
+    def choose(self, hint: str, avoid: Node | None) -> Node:
+        """`hint` is the address that the cluster recommends; `avoid` has just failed the caller."""
+        if self._process != os.getpid():
+            raise InvalidArgument(
+                "a connection does not survive fork(); use threads, or start processes with"
+                " multiprocessing's 'spawn' method and connect in each"
+            )
+        if hint and hint not in self._by_address and not self.config.pinned:
+            self._by_address.setdefault(hint, Node(hint, self))
+        for node in (self._by_address.get(hint), self._home):
+            if node is not None and node is not avoid and node.is_healthy():
+                return node
+        healthy = self._find(lambda node: node is not avoid and node.is_healthy())
+        if healthy is not None:
+            self._home = healthy
+        return (
+            healthy
+            or self._find(lambda node: node is not avoid and node.is_responsive())
+            or self._find(Node.is_responsive)
+            or _random.choice(list(self._by_address.values()))
+        )
+
+    def has_alternative_to(self, failing: Node) -> bool:
+        return bool(
+            self._find(lambda n: n is not failing and (n.is_healthy() or n.is_responsive()))
+        )
+
+    def call(
+        self, method: str, request: Message, reply: type[M], timeout: float | None = None
+    ) -> M:
+        """Makes a unary call, again and elsewhere while nodes are unavailable and time is left."""
+        attempts = Attempts(self, timeout)
+        while True:
+            node = attempts.next("")
+            try:
+                return node.session().call(
+                    method, request, reply, attempts.deadline, attempts.may_move()
+                )
+            except Unavailable:
+                if not attempts.failed(node):
+                    raise
+
+    def close(self) -> None:
+        self.closed = True
+        if self._process == os.getpid():
+            for node in list(self._by_address.values()):
+                node.close()
+
+    def _find(self, wanted: Callable[[Node], bool]) -> Node | None:
+        """Searches in random order, so that the clients of a failed node spread out."""
+        nodes = list(self._by_address.values())
+        _random.shuffle(nodes)
+        return next(filter(wanted, nodes), None)
+
+
+class Attempts:
+    """One call's tries: where to go next, how long to wait, and when to give up."""
+
+    def __init__(self, nodes: Nodes, timeout: float | None = None) -> None:
+        self._nodes = nodes
+        self._started_at = monotonic()
+        self.deadline = self._started_at + (timeout or nodes.config.timeout)
+        self._failed_node: Node | None = None
+        self._failures = 0
+        self._slow_failures = 0
+
+    def next(self, hint: str) -> Node:
+        if self._failures > 1:  # The first change of node is immediate.
+            backoff(self._failures)
+        self._started_at = monotonic()
+        return self._nodes.choose(hint, self._failed_node)
+
+    def may_move(self) -> bool:
+        """When several nodes seem silent, the likelier cause is a slow line."""
+        return self._slow_failures < 2
+
+    def attempt_deadline(self) -> float:
+        """The deadline of an attempt that could be repeated: the first leaves time for others."""
+        return self.share(1 / 4) if not self._failures and len(self._nodes) > 1 else self.deadline
+
+    def share(self, fraction: float) -> float:
+        """The moment at which this share of the remaining time is over."""
+        now = monotonic()
+        return now + (self.deadline - now) * fraction
+
+    def failed(self, node: Node) -> bool:
+        """Notes a failed attempt, and returns whether there is time for another."""
+        now = monotonic()
+        self._failures += 1
+        self._failed_node = node
+        if now - self._started_at > _SLOW:
+            # A busy node refuses at once. This one may be cut off from the majority.
+            node.shunned_until = now + _SHUN_TIME
+            self._slow_failures += 1
+        return self.deadline - now > _RESERVE

@@ -1,0 +1,235 @@
+"""One connection to one node, with the stream that carries its transactions."""
+
+import itertools
+import threading
+from collections.abc import Callable, Iterator
+from queue import Empty, SimpleQueue
+from time import monotonic
+from typing import Any, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from branchgraph._config import Config
+from branchgraph._errors import Error, NodeLost, from_rpc
+from branchgraph.v1.transactions_pb2 import Replies, Reply, Request, Requests
+
+M = TypeVar("M", bound=Message)
+
+_PING_WHEN_WAITING = 0.2
+_PING_WHEN_IDLE = 5.0
+_SILENT_AFTER = 0.75
+_DEAD_AFTER = 30.0
+_BATCH_BYTES = 256 << 10
+_PING = b""  # An empty batch.
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", 128 << 20),
+    ("grpc.max_metadata_size", 1 << 20),
+    # A connection shared between channels would also share its reconnection backoff.
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+]
+
+
+class _Waiter:
+    """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
+
+    __slots__ = ("ready", "reply")
+
+    def __init__(self) -> None:
+        self.reply: Reply | None = None
+        self.ready = threading.Lock()
+        self.ready.acquire()
+
+    def wait(self, seconds: float) -> bool:
+        return self.ready.acquire(timeout=seconds)
+
+
+class Session:
+    """Any number of threads may call at once; requests that gather leave in one message.
+
+    There is no timer thread. A caller that has waited for a while pings the node, which tells a
+    slow request from a frozen node, and the stream's own sender renews idle transactions.
+    """
+
+    def __init__(self, address: str, config: Config, has_alternative: Callable[[], bool]) -> None:
+        self.address = address
+        self.opened_at = monotonic()
+        self.end: Error | None = None
+        self.greeted = False
+        self.draining = False
+        self._has_alternative = has_alternative
+        self._heard_at = self.opened_at
+        self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
+        self._cluster_now = 0
+        self._settled = threading.Event()  # Greeted, or ended.
+        self._ids = itertools.count(1)
+        self._waiters: dict[int, _Waiter] = {}
+        self._outbox: SimpleQueue[bytes | None] = SimpleQueue()
+        self._headers = [("authorization", f"Bearer {config.token}")]
+        self._channel = _open_channel(address, config)
+        self._stream = self._channel.stream_stream(
+            "/branchgraph.v1.Transactions/Session", response_deserializer=Replies.FromString
+        )(self._batches(), metadata=self._headers)
+        self._reader = threading.Thread(target=self._read, name="branchgraph-session", daemon=True)
+        self._reader.start()
+
+    def is_silent(self) -> bool:
+        return self._silence() > _SILENT_AFTER
+
+    def await_greeting(self, deadline: float, movable: bool) -> None:
+        """Raises unless requests can be sent. Until it returns, the node has received none."""
+        if not self.greeted:
+            self._await(self._settled.wait, deadline, movable)
+        if self.end is not None:
+            raise self._end_error()
+
+    def ask(self, request: Request, deadline: float, movable: bool) -> Reply:
+        """Sends a request, after the greeting, and waits for its reply.
+
+        `movable` gives up as soon as the node falls silent, if another node could take over.
+        """
+        request.id = number = next(self._ids)
+        left = deadline - monotonic()
+        # The node gets less time than the client, so that its answer arrives.
+        request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
+        if request.HasField("commit"):
+            request.commit.id.sent = self._cluster_now
+        self._waiters[number] = waiter = _Waiter()
+        try:
+            if self.end is None:
+                self._send(request)
+                self._await(waiter.wait, deadline, movable)
+        finally:
+            self._waiters.pop(number, None)
+        if waiter.reply is None:
+            raise self._end_error()
+        return waiter.reply
+
+    def roll_back(self, transaction: int) -> None:
+        """Takes no lock and does not wait, so a finalizer may call it."""
+        if self.end is None:
+            request = Request(transaction=transaction)
+            request.rollback.SetInParent()
+            self._send(request)
+
+    def call(
+        self, method: str, request: Message, reply: type[M], deadline: float, movable: bool
+    ) -> M:
+        """One attempt at a unary call."""
+        self.await_greeting(deadline, movable)
+        try:
+            future = self._channel.unary_unary(f"/branchgraph.v1.{method}").future(
+                request.SerializeToString(), timeout=deadline - monotonic(), metadata=self._headers
+            )
+        except ValueError:  # The channel has just been closed.
+            raise self._end_error() from None
+        done = threading.Event()
+        future.add_done_callback(lambda _: done.set())
+        try:
+            self._await(done.wait, deadline, movable)
+            return reply.FromString(future.result())
+        except grpc.RpcError as failure:
+            raise from_rpc(self.address, failure) from None
+        except grpc.FutureCancelledError:
+            raise self._end_error() from None
+        finally:
+            future.cancel()
+
+    def close(self, cause: Error) -> None:
+        self._abort(cause)
+        if threading.current_thread() is not self._reader:
+            self._reader.join(1)
+
+    def _abort(self, cause: Error) -> None:
+        self.end = self.end or cause
+        self._stream.cancel()
+
+    def _send(self, request: Request) -> None:
+        self._outbox.put(Requests(requests=(request,)).SerializeToString())
+
+    def _await(self, wait: Callable[[float], bool], deadline: float, movable: bool) -> None:
+        deadline -= 0.02  # The error is due within the timeout, not just after it.
+        while not wait(max(0, min(deadline - monotonic(), 0.1))):
+            now = monotonic()
+            if now >= deadline:
+                raise NodeLost.at(self.address, "the time ran out")
+            if movable and self.is_silent() and self._has_alternative():
+                raise NodeLost.at(self.address, "it fell silent")
+            if self._pinged_at is None and now - self._heard_at > _PING_WHEN_WAITING:
+                self._pinged_at = now
+                self._outbox.put(_PING)
+            self._check_alive()
+
+    def _silence(self) -> float:
+        pinged_at = self._pinged_at
+        return 0 if pinged_at is None else monotonic() - pinged_at
+
+    def _check_alive(self) -> None:
+        if self._silence() > _DEAD_AFTER:
+            self._abort(NodeLost.at(self.address, "it has been silent for 30 s"))
+
+    def _end_error(self) -> Error:
+        """A copy, since several threads raise it."""
+        end = self.end or NodeLost.at(self.address, "the connection was closed")
+        return type(end)(str(end))
+
+    def _batches(self) -> Iterator[bytes]:
+        """Runs on gRPC's sender thread. Serialized batches merge by concatenation."""
+        while True:
+            try:
+                batch = self._outbox.get(timeout=_PING_WHEN_IDLE)
+            except Empty:
+                self._check_alive()
+                self._pinged_at = self._pinged_at or monotonic()
+                batch = _PING
+            if batch is None:
+                return
+            while batch and len(batch) < _BATCH_BYTES and not self._outbox.empty():
+                more = self._outbox.get()
+                if more is None:
+                    return
+                if more == _PING:  # It only gets its answer if it travels alone.
+                    yield more
+                batch += more
+            yield batch
+
+    def _read(self) -> None:
+        try:
+            for replies in self._stream:
+                self._receive(replies)
+        except grpc.RpcError as failure:
+            self.end = self.end or from_rpc(self.address, failure)
+        finally:
+            self.end = self.end or NodeLost.at(self.address, "it ended the session")
+            self._outbox.put(None)
+            self._settled.set()
+            for number in list(self._waiters):
+                self._hand_over(number, None)
+            self._channel.close()
+
+    def _receive(self, replies: Replies) -> None:
+        self._heard_at = monotonic()
+        self._pinged_at = None
+        self._cluster_now = max(self._cluster_now, replies.now)
+        self.draining |= replies.draining
+        if not self.greeted:
+            self.greeted = True
+            self._settled.set()
+        for reply in replies.replies:
+            self._hand_over(reply.id, reply)
+
+    def _hand_over(self, number: int, reply: Reply | None) -> None:
+        waiter = self._waiters.pop(number, None)
+        if waiter is not None:
+            waiter.reply = reply
+            waiter.ready.release()
+
+
+def _open_channel(address: str, config: Config) -> Any:
+    target = f"dns:///{address}"
+    if not config.ca:
+        return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
+    credentials = grpc.ssl_channel_credentials(config.ca.encode())
+    return grpc.secure_channel(target, credentials, _CHANNEL_OPTIONS)

@@ -1,0 +1,268 @@
+"""Transactions, as users see them."""
+
+import secrets
+import threading
+from collections.abc import Iterable, Iterator, Mapping
+from types import TracebackType
+from typing import Literal
+
+from branchgraph import _values
+from branchgraph._conversation import Conversation
+from branchgraph._errors import InvalidArgument
+from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
+from branchgraph.v1 import graph_pb2
+from branchgraph.v1.transactions_pb2 import Edit, Get, Reply, Request, SetContent, SetProps
+
+_EDITS_MAX = 100_000
+_BYTES_MAX = 64 << 20
+_FRAMING_BYTES = 32  # What the wire adds to an edit does not count against the user.
+_IDS_PER_REQUEST = 5_000
+
+
+class Transaction:
+    """Reads from one snapshot, and edits that commit together or not at all.
+
+    The first read fixes the snapshot. Edits are buffered and travel with the next read or the
+    commit, so an edit's error may come from either. Reads see the transaction's own edits. As a
+    context manager, it commits on a clean exit and rolls back on an exception.
+    """
+
+    def __init__(self, conversation: Conversation, owner: object) -> None:
+        self._conversation = conversation
+        self._owner = owner  # A database closes once nothing refers to it.
+        self._lock = threading.Lock()
+        self._unsent: list[Edit] = []
+        self._edit_count = 0
+        self._edit_bytes = 0
+        self._state: Literal["open", "committing", "rolled back"] = "open"
+        self._stamp: int | None = None
+
+    def __enter__(self) -> "Transaction":
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if kind is not None:
+            self.rollback()
+        elif self._state == "open":
+            self.commit()
+
+    @property
+    def stamp(self) -> int | None:
+        """The commit's stamp, or None if it has not committed."""
+        return self._stamp
+
+    @property
+    def snapshot(self) -> int:
+        """The stamp that the transaction reads at. Asking before the first read fixes it."""
+        if not self._conversation.snapshot and self._state == "open":
+            self._ask(Request(get=Get()))
+        return self._conversation.snapshot
+
+    def get(self, id: str, content: bool = False) -> Entity | None:
+        """The entity, or None if there is none."""
+        return self.get_many([text("an id", id)], content)[0]
+
+    def get_many(self, ids: Iterable[str], content: bool = False) -> list[Entity | None]:
+        """The entities in the order asked."""
+        wanted = _values.texts("the ids", ids)
+        entities: list[Entity | None] = []
+        while len(entities) < len(wanted):
+            batch = wanted[len(entities) : len(entities) + _IDS_PER_REQUEST]
+            reply = self._ask(Request(get=Get(ids=batch, content=bool(content))))
+            entities += (
+                _values.decode_entity(found.entity, content) if found.HasField("entity") else None
+                for found in reply.entities.found
+            )
+        return entities
+
+    def links_from(self, id: str, type: str | None = None) -> Iterator[Link]:
+        """Outgoing links, fetched page by page as the iterator advances."""
+        return self._links(_listing(id, type, incoming=False))
+
+    def links_to(self, id: str, type: str | None = None) -> Iterator[Link]:
+        """Incoming links, fetched page by page as the iterator advances."""
+        return self._links(_listing(id, type, incoming=True))
+
+    def traverse(
+        self,
+        start: str,
+        direction: Literal["out", "in"] = "out",
+        type: str | None = None,
+        max_depth: int | None = None,
+        limit: int | None = None,
+    ) -> list[str]:
+        """The ids reached, breadth first, each once, without the start."""
+        if direction not in ("out", "in"):
+            raise _values.refusal("direction", direction, "'out' or 'in'")
+        request = Request()
+        walk = request.traverse
+        walk.start, walk.incoming = text("an id", start), direction == "in"
+        if type is not None:
+            walk.type = text("a link's type", type)
+        if max_depth is not None:
+            walk.max_depth = min(_values.whole("max_depth", max_depth, 0), 2**31 - 1)
+        if limit is not None:
+            walk.limit = _values.whole("limit", limit, 1)
+        reached: list[str] = []
+        while True:
+            page = self._ask(request).ids
+            reached += page.ids
+            if not page.cursor:
+                return reached
+            walk.cursor = page.cursor
+
+    def scan(self, type: str | None = None) -> Iterator[Entity]:
+        """Every entity of a type, or of all types, in no useful order and without content."""
+        request = Request()
+        request.scan.SetInParent()
+        if type is not None:
+            request.scan.type = text("a type", type)
+        return self._entities(request)
+
+    def create(
+        self, id: str, type: str = "", props: Props | None = None, content: bytes | None = None
+    ) -> None:
+        self._edit(Edit(create=_entity(id, type, props, content)))
+
+    def put(
+        self, id: str, type: str = "", props: Props | None = None, content: bytes | None = None
+    ) -> None:
+        """Creates the entity, or else sets the props given, and the type and content if given."""
+        self._edit(Edit(put=_entity(id, type, props, content)))
+
+    def set(self, id: str, props: Props) -> None:
+        """Sets the props given and leaves the others. None removes one."""
+        self._edit(Edit(set=_props(id, props)))
+
+    def add(self, id: str, amounts: Mapping[str, int | float]) -> None:
+        """Adds to numeric props; a missing one counts as 0. Adds never conflict with each other."""
+        self._edit(Edit(add=_props(id, amounts)))
+
+    def set_content(self, id: str, content: bytes) -> None:
+        change = SetContent(id=text("an id", id), content=content_bytes(content))
+        self._edit(Edit(set_content=change))
+
+    def link(
+        self,
+        source: str,
+        type: str,
+        target: str,
+        props: Props | None = None,
+        key: str | None = None,
+    ) -> str:
+        """Adds a link and returns its key. Linking the same key again replaces the link's props."""
+        link = _link(source, type, target, secrets.token_hex(8) if key is None else key)
+        encode_props(props, link.props)
+        self._edit(Edit(link=link))
+        return link.key
+
+    def unlink(self, source: str, type: str, target: str, key: str) -> None:
+        """Removes a link. One that is not there is no error."""
+        self._edit(Edit(unlink=_link(source, type, target, key)))
+
+    def delete(self, id: str) -> None:
+        """Deletes an entity with its outgoing links. Refused while another entity links to it."""
+        self._edit(Edit(delete=text("an id", id)))
+
+    def commit(self) -> int:
+        """Commits, and returns the stamp; for a transaction without edits, its snapshot.
+
+        After any error but OutcomeUnknown, nothing was committed. Calling it again gives the same
+        outcome, and sends nothing.
+        """
+        with self._lock:
+            if self._state == "rolled back":
+                raise _over()
+            self._state = "committing"
+            if self._stamp is None:
+                self._stamp = self._conversation.commit(self._take_edits())
+            return self._stamp
+
+    def rollback(self) -> None:
+        """Drops the edits. Does nothing once the transaction is over."""
+        with self._lock:
+            if self._state == "open":
+                self._state = "rolled back"
+                self._unsent = []
+                self._conversation.leave()
+
+    def _edit(self, edit: Edit) -> None:
+        size = max(0, edit.ByteSize() - _FRAMING_BYTES)
+        with self._lock:
+            if self._state != "open":
+                raise _over()
+            # The node checks every limit; these two bound the buffer.
+            if self._edit_count == _EDITS_MAX or self._edit_bytes + size > _BYTES_MAX:
+                raise InvalidArgument(
+                    "a transaction holds at most 100,000 edits and 64 MiB;"
+                    " split the work into several"
+                )
+            self._edit_count += 1
+            self._edit_bytes += size
+            self._unsent.append(edit)
+
+    def _take_edits(self) -> list[Edit]:
+        edits, self._unsent = self._unsent, []
+        return edits
+
+    def _ask(self, operation: Request) -> Reply:
+        with self._lock:
+            if self._state != "open":
+                raise _over()
+            return self._conversation.exchange(self._take_edits(), operation)
+
+    def _links(self, request: Request) -> Iterator[Link]:
+        while True:
+            page = self._ask(request).links
+            yield from map(_values.decode_link, page.links)
+            if not page.cursor:
+                return
+            request.links.cursor = page.cursor
+
+    def _entities(self, request: Request) -> Iterator[Entity]:
+        while True:
+            page = self._ask(request).entities
+            yield from (_values.decode_entity(found.entity, False) for found in page.found)
+            if not page.cursor:
+                return
+            request.scan.cursor = page.cursor
+
+
+def _over() -> InvalidArgument:
+    return InvalidArgument("the transaction is over; begin another")
+
+
+def _listing(id: str, type: str | None, incoming: bool) -> Request:
+    request = Request()
+    request.links.id, request.links.incoming = text("an id", id), incoming
+    if type is not None:
+        request.links.type = text("a link's type", type)
+    return request
+
+
+def _entity(id: str, type: str, props: Props | None, content: bytes | None) -> graph_pb2.Entity:
+    entity = graph_pb2.Entity(id=text("an id", id), type=text("a type", type))
+    encode_props(props, entity.props)
+    if content is not None:
+        entity.content = content_bytes(content)
+    return entity
+
+
+def _props(id: str, props: Props) -> SetProps:
+    change = SetProps(id=text("an id", id))
+    encode_props(props, change.props)
+    return change
+
+
+def _link(source: str, type: str, target: str, key: str) -> graph_pb2.Link:
+    return graph_pb2.Link(
+        source=text("a link's source", source),
+        type=text("a link's type", type),
+        target=text("a link's target", target),
+        key=text("a link's key", key),
+    )

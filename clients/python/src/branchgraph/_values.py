@@ -1,0 +1,158 @@
+"""Entities, links and props, between Python and the wire, and the checks of users' arguments."""
+
+import operator
+import reprlib
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import timedelta
+from math import ceil, isfinite
+from typing import Any
+
+from google.protobuf.internal.containers import RepeatedCompositeFieldContainer
+
+from branchgraph._errors import InvalidArgument
+from branchgraph.v1 import graph_pb2
+
+Scalar = bool | int | float | str | bytes
+Value = Scalar | list[Scalar]
+Props = Mapping[str, Any]
+"""Each value is a Value, or None to remove the prop. NumPy's numbers and arrays work too."""
+
+INTEGER_MAX = 2**63 - 1
+_CONTENT_BYTES_MAX = 16 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Entity:
+    """An entity as it was read. `content` is None unless it was asked for."""
+
+    id: str
+    type: str
+    props: dict[str, Any]
+    content: bytes | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Link:
+    """A directed link. Parallel links differ in their key."""
+
+    source: str
+    type: str
+    target: str
+    key: str
+    props: dict[str, Any]
+
+    def __hash__(self) -> int:
+        return hash((self.source, self.type, self.target, self.key))
+
+
+def decode_entity(entity: graph_pb2.Entity, content: bool) -> Entity:
+    return Entity(
+        entity.id, entity.type, decode_props(entity.props), entity.content if content else None
+    )
+
+
+def decode_link(link: graph_pb2.Link) -> Link:
+    return Link(link.source, link.type, link.target, link.key, decode_props(link.props))
+
+
+def decode_props(props: Iterable[graph_pb2.Prop]) -> dict[str, Any]:
+    return {prop.name: _decode(prop.value) for prop in props}
+
+
+def _decode(value: graph_pb2.Value) -> Any:
+    kind = value.WhichOneof("kind")
+    if kind == "list":
+        return [_decode(item) for item in value.list.values]
+    return getattr(value, kind) if kind else None
+
+
+def encode_props(
+    props: Props | None, into: "RepeatedCompositeFieldContainer[graph_pb2.Prop]"
+) -> None:
+    if props is None:
+        return
+    if not isinstance(props, Mapping):
+        raise refusal("props", props, "a dict")
+    for name, value in props.items():
+        prop = into.add(name=text("a prop's name", name))
+        if value is not None:
+            _encode(name, value, prop.value, in_list=False)
+
+
+def _encode(name: str, value: Any, into: graph_pb2.Value, in_list: bool) -> None:
+    if isinstance(value, bool):
+        into.flag = value
+    elif isinstance(value, int):
+        if not -INTEGER_MAX - 1 <= value <= INTEGER_MAX:
+            raise InvalidArgument(f"prop {name!r} is beyond 64 bits; store it as text or a float")
+        into.integer = value
+    elif isinstance(value, float):
+        into.real = value
+    elif isinstance(value, str):
+        into.text = text(name, value)
+    elif isinstance(value, bytes | bytearray | memoryview):
+        into.data = bytes(value)
+    elif isinstance(value, list | tuple) and not in_list:
+        into.list.SetInParent()
+        for item in value:
+            _encode(name, item, into.list.values.add(), in_list=True)
+    elif _is_numpy(value):
+        _encode(name, value.tolist(), into, in_list)
+    else:
+        wanted = "a bool, int, float, str, bytes or a flat list of those"
+        raise refusal(f"{'an item of ' if in_list else ''}prop {name!r}", value, wanted)
+
+
+def _is_numpy(value: Any) -> bool:
+    """Whether `tolist` gives plain values that mean the same; for a date it would not."""
+    dtype = getattr(value, "dtype", None)
+    kind = getattr(dtype, "kind", None)
+    return kind in ("b", "i", "u", "U", "S") or (kind == "f" and value.dtype.itemsize <= 8)
+
+
+def text(what: str, value: object) -> str:
+    if not isinstance(value, str):
+        raise refusal(what, value, "a str")
+    if not value.isascii():
+        try:
+            value.encode()
+        except UnicodeEncodeError:
+            raise InvalidArgument(f"{what} holds a lone surrogate; give valid Unicode") from None
+    return value
+
+
+def texts(what: str, values: object) -> list[str]:
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        raise refusal(what, values, "a list of str")
+    return [text(f"one of {what}", value) for value in values]
+
+
+def content_bytes(value: object) -> bytes:
+    if not isinstance(value, bytes | bytearray | memoryview):
+        raise refusal("content", value, "bytes")
+    content = bytes(value)
+    if len(content) > _CONTENT_BYTES_MAX:
+        raise InvalidArgument(f"content of {len(content)} bytes is over the 16 MiB limit; split it")
+    return content
+
+
+def whole(what: str, value: Any, least: int, most: int = INTEGER_MAX) -> int:
+    if isinstance(value, bool) or not hasattr(value, "__index__") or not least <= value <= most:
+        raise refusal(what, value, f"an int from {least} to {most}")
+    return operator.index(value)
+
+
+def seconds(what: str, value: object) -> float:
+    span = value.total_seconds() if isinstance(value, timedelta) else value
+    if not isinstance(span, int | float) or not (0 < span < 1e12 and isfinite(span)):
+        raise refusal(what, value, "a positive number of seconds, or a timedelta")
+    return span
+
+
+def ttl_millis(ttl: float | timedelta | None) -> int:
+    return 0 if ttl is None else ceil(seconds("ttl", ttl) * 1000)
+
+
+def refusal(what: str, value: object, wanted: str) -> InvalidArgument:
+    return InvalidArgument(f"{what} is {reprlib.repr(value)}; give {wanted}")

@@ -1,0 +1,99 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class AlterBranchRequest(_message.Message):
+    __slots__ = ["name", "ttl_millis", "writers"]
+    class Writers(_message.Message):
+        __slots__ = ["users"]
+        USERS_FIELD_NUMBER: _ClassVar[int]
+        users: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, users: _Optional[_Iterable[str]] = ...) -> None: ...
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    WRITERS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    ttl_millis: int
+    writers: AlterBranchRequest.Writers
+    def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ...) -> None: ...
+
+class BranchInfo(_message.Message):
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "id", "mirror", "name", "parent", "writers"]
+    BEST_NODE_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    FORKED_AT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    MIRROR_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PARENT_FIELD_NUMBER: _ClassVar[int]
+    WRITERS_FIELD_NUMBER: _ClassVar[int]
+    best_node: str
+    expires_unix_millis: int
+    forked_at: int
+    id: int
+    mirror: bool
+    name: str
+    parent: str
+    writers: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ...) -> None: ...
+
+class BranchList(_message.Message):
+    __slots__ = ["branches", "cursor"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedCompositeFieldContainer[BranchInfo]
+    cursor: str
+    def __init__(self, branches: _Optional[_Iterable[_Union[BranchInfo, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class BranchName(_message.Message):
+    __slots__ = ["name"]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class FindStampRequest(_message.Message):
+    __slots__ = ["branch", "when"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    WHEN_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    when: str
+    def __init__(self, branch: _Optional[str] = ..., when: _Optional[str] = ...) -> None: ...
+
+class ForkRequest(_message.Message):
+    __slots__ = ["at", "names", "parent", "request_id", "ttl_millis"]
+    AT_FIELD_NUMBER: _ClassVar[int]
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    PARENT_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    at: int
+    names: _containers.RepeatedScalarFieldContainer[str]
+    parent: int
+    request_id: int
+    ttl_millis: int
+    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ...) -> None: ...
+
+class ListBranchesRequest(_message.Message):
+    __slots__ = ["cursor"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    cursor: str
+    def __init__(self, cursor: _Optional[str] = ...) -> None: ...
+
+class Tag(_message.Message):
+    __slots__ = ["branch", "name", "stamp"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    name: str
+    stamp: int
+    def __init__(self, branch: _Optional[str] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ...) -> None: ...
+
+class TagList(_message.Message):
+    __slots__ = ["tags"]
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    tags: _containers.RepeatedCompositeFieldContainer[Tag]
+    def __init__(self, tags: _Optional[_Iterable[_Union[Tag, _Mapping]]] = ...) -> None: ...

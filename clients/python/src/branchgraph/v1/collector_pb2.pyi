@@ -1,0 +1,81 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class CollectionStatus(_message.Message):
+    __slots__ = ["coordinator", "horizon_unix_millis", "last", "running"]
+    COORDINATOR_FIELD_NUMBER: _ClassVar[int]
+    HORIZON_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    RUNNING_FIELD_NUMBER: _ClassVar[int]
+    coordinator: str
+    horizon_unix_millis: int
+    last: Pass
+    running: Pass
+    def __init__(self, running: _Optional[_Union[Pass, _Mapping]] = ..., last: _Optional[_Union[Pass, _Mapping]] = ..., horizon_unix_millis: _Optional[int] = ..., coordinator: _Optional[str] = ...) -> None: ...
+
+class GarbageEntity(_message.Message):
+    __slots__ = ["branch", "id"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    id: str
+    def __init__(self, branch: _Optional[str] = ..., id: _Optional[str] = ...) -> None: ...
+
+class GetCollectionRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class Pass(_message.Message):
+    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "phase", "problem", "rescued", "seconds", "started_unix_millis", "workers"]
+    class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    BRANCHES_SWEPT_FIELD_NUMBER: _ClassVar[int]
+    COLLECTED_FIELD_NUMBER: _ClassVar[int]
+    DEFERRED_FIELD_NUMBER: _ClassVar[int]
+    DONE: Pass.Phase
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    ENTITIES_FIELD_NUMBER: _ClassVar[int]
+    GARBAGE_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    MARKING: Pass.Phase
+    MARK_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    PHASE_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    PRUNING: Pass.Phase
+    QUEUED: Pass.Phase
+    RESCUED_FIELD_NUMBER: _ClassVar[int]
+    SCANNING: Pass.Phase
+    SECONDS_FIELD_NUMBER: _ClassVar[int]
+    STARTED_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SWEEPING: Pass.Phase
+    WORKERS_FIELD_NUMBER: _ClassVar[int]
+    branches: int
+    branches_swept: int
+    collected: int
+    deferred: int
+    dry_run: bool
+    entities: int
+    garbage: _containers.RepeatedCompositeFieldContainer[GarbageEntity]
+    links: int
+    mark_seconds: float
+    phase: Pass.Phase
+    problem: str
+    rescued: int
+    seconds: float
+    started_unix_millis: int
+    workers: int
+    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ...) -> None: ...
+
+class RunPassRequest(_message.Message):
+    __slots__ = ["dry_run", "request_id"]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    dry_run: bool
+    request_id: int
+    def __init__(self, request_id: _Optional[int] = ..., dry_run: bool = ...) -> None: ...

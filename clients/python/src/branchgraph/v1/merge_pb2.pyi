@@ -1,0 +1,54 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class MergeConflict(_message.Message):
+    __slots__ = ["base", "id", "kind", "name", "source", "target"]
+    BASE_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    base: str
+    id: str
+    kind: str
+    name: str
+    source: str
+    target: str
+    def __init__(self, kind: _Optional[str] = ..., id: _Optional[str] = ..., name: _Optional[str] = ..., base: _Optional[str] = ..., source: _Optional[str] = ..., target: _Optional[str] = ...) -> None: ...
+
+class MergeRequest(_message.Message):
+    __slots__ = ["dry_run", "prefer", "source", "target"]
+    class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    NEITHER: MergeRequest.Side
+    PREFER_FIELD_NUMBER: _ClassVar[int]
+    SOURCE: MergeRequest.Side
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    TARGET: MergeRequest.Side
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    dry_run: bool
+    prefer: MergeRequest.Side
+    source: str
+    target: str
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ...) -> None: ...
+
+class MergeResult(_message.Message):
+    __slots__ = ["conflict_count", "conflicts", "entities", "links", "stamp"]
+    CONFLICTS_FIELD_NUMBER: _ClassVar[int]
+    CONFLICT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ENTITIES_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    conflict_count: int
+    conflicts: _containers.RepeatedCompositeFieldContainer[MergeConflict]
+    entities: int
+    links: int
+    stamp: int
+    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ...) -> None: ...

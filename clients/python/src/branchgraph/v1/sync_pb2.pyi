@@ -1,0 +1,218 @@
+from branchgraph.v1 import compare_pb2 as _compare_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class AppliedChunk(_message.Message):
+    __slots__ = ["records", "run"]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    records: int
+    run: Run
+    def __init__(self, run: _Optional[_Union[Run, _Mapping]] = ..., records: _Optional[int] = ...) -> None: ...
+
+class ApplyRequest(_message.Message):
+    __slots__ = ["chunks", "origin"]
+    CHUNKS_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    chunks: _containers.RepeatedScalarFieldContainer[bytes]
+    origin: Origin
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class ApplyResult(_message.Message):
+    __slots__ = ["chunks"]
+    CHUNKS_FIELD_NUMBER: _ClassVar[int]
+    chunks: _containers.RepeatedCompositeFieldContainer[AppliedChunk]
+    def __init__(self, chunks: _Optional[_Iterable[_Union[AppliedChunk, _Mapping]]] = ...) -> None: ...
+
+class CutChunk(_message.Message):
+    __slots__ = ["chunk", "records", "rest"]
+    CHUNK_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    REST_FIELD_NUMBER: _ClassVar[int]
+    chunk: bytes
+    records: int
+    rest: _compare_pb2.Range
+    def __init__(self, chunk: _Optional[bytes] = ..., records: _Optional[int] = ..., rest: _Optional[_Union[_compare_pb2.Range, _Mapping]] = ...) -> None: ...
+
+class CutChunkList(_message.Message):
+    __slots__ = ["chunks"]
+    CHUNKS_FIELD_NUMBER: _ClassVar[int]
+    chunks: _containers.RepeatedCompositeFieldContainer[CutChunk]
+    def __init__(self, chunks: _Optional[_Iterable[_Union[CutChunk, _Mapping]]] = ...) -> None: ...
+
+class CutRequest(_message.Message):
+    __slots__ = ["chunk_size", "pieces"]
+    class Piece(_message.Message):
+        __slots__ = ["range", "run"]
+        RANGE_FIELD_NUMBER: _ClassVar[int]
+        RUN_FIELD_NUMBER: _ClassVar[int]
+        range: _compare_pb2.Range
+        run: Run
+        def __init__(self, run: _Optional[_Union[Run, _Mapping]] = ..., range: _Optional[_Union[_compare_pb2.Range, _Mapping]] = ...) -> None: ...
+    CHUNK_SIZE_FIELD_NUMBER: _ClassVar[int]
+    PIECES_FIELD_NUMBER: _ClassVar[int]
+    chunk_size: int
+    pieces: _containers.RepeatedCompositeFieldContainer[CutRequest.Piece]
+    def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
+
+class HeldBranch(_message.Message):
+    __slots__ = ["branch", "name", "published"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PUBLISHED_FIELD_NUMBER: _ClassVar[int]
+    branch: SourceBranch
+    name: str
+    published: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Holdings(_message.Message):
+    __slots__ = ["branches", "cluster", "origin", "unfinished"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedCompositeFieldContainer[HeldBranch]
+    cluster: int
+    origin: str
+    unfinished: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
+    def __init__(self, cluster: _Optional[int] = ..., origin: _Optional[str] = ..., branches: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unfinished: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
+
+class Origin(_message.Message):
+    __slots__ = ["name"]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class PlanRequest(_message.Message):
+    __slots__ = ["branches", "holdings", "since"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    HOLDINGS_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedScalarFieldContainer[str]
+    holdings: Holdings
+    since: int
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ...) -> None: ...
+
+class Released(_message.Message):
+    __slots__ = ["pins"]
+    PINS_FIELD_NUMBER: _ClassVar[int]
+    pins: int
+    def __init__(self, pins: _Optional[int] = ...) -> None: ...
+
+class Run(_message.Message):
+    __slots__ = ["base", "base_stamp", "branch", "name", "stops"]
+    BASE_FIELD_NUMBER: _ClassVar[int]
+    BASE_STAMP_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    STOPS_FIELD_NUMBER: _ClassVar[int]
+    base: SourceBranch
+    base_stamp: int
+    branch: SourceBranch
+    name: str
+    stops: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class RunStatus(_message.Message):
+    __slots__ = ["reason", "state"]
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    EARLY: RunStatus.State
+    INCOMPLETE: RunStatus.State
+    PUBLISHED: RunStatus.State
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    REFUSED: RunStatus.State
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    reason: str
+    state: RunStatus.State
+    def __init__(self, state: _Optional[_Union[RunStatus.State, str]] = ..., reason: _Optional[str] = ...) -> None: ...
+
+class SettleRequest(_message.Message):
+    __slots__ = ["origin", "runs"]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    RUNS_FIELD_NUMBER: _ClassVar[int]
+    origin: Origin
+    runs: _containers.RepeatedCompositeFieldContainer[Run]
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ...) -> None: ...
+
+class SettleResult(_message.Message):
+    __slots__ = ["more", "runs"]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    RUNS_FIELD_NUMBER: _ClassVar[int]
+    more: bool
+    runs: _containers.RepeatedCompositeFieldContainer[RunStatus]
+    def __init__(self, more: bool = ..., runs: _Optional[_Iterable[_Union[RunStatus, _Mapping]]] = ...) -> None: ...
+
+class SourceBranch(_message.Message):
+    __slots__ = ["cluster", "forked_at", "id"]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    FORKED_AT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    cluster: int
+    forked_at: int
+    id: int
+    def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
+
+class SyncPlan(_message.Message):
+    __slots__ = ["goals", "waves"]
+    class Wave(_message.Message):
+        __slots__ = ["runs"]
+        RUNS_FIELD_NUMBER: _ClassVar[int]
+        runs: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
+        def __init__(self, runs: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
+    GOALS_FIELD_NUMBER: _ClassVar[int]
+    WAVES_FIELD_NUMBER: _ClassVar[int]
+    goals: _containers.RepeatedCompositeFieldContainer[_compare_pb2.NamedSnapshot]
+    waves: _containers.RepeatedCompositeFieldContainer[SyncPlan.Wave]
+    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ...) -> None: ...
+
+class SyncProgress(_message.Message):
+    __slots__ = ["incoming", "mirrors"]
+    class Incoming(_message.Message):
+        __slots__ = ["chunks", "name", "records", "share", "stamp", "status"]
+        CHUNKS_FIELD_NUMBER: _ClassVar[int]
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        RECORDS_FIELD_NUMBER: _ClassVar[int]
+        SHARE_FIELD_NUMBER: _ClassVar[int]
+        STAMP_FIELD_NUMBER: _ClassVar[int]
+        STATUS_FIELD_NUMBER: _ClassVar[int]
+        chunks: int
+        name: str
+        records: int
+        share: float
+        stamp: int
+        status: RunStatus
+        def __init__(self, name: _Optional[str] = ..., stamp: _Optional[int] = ..., chunks: _Optional[int] = ..., records: _Optional[int] = ..., share: _Optional[float] = ..., status: _Optional[_Union[RunStatus, _Mapping]] = ...) -> None: ...
+    class Mirror(_message.Message):
+        __slots__ = ["name", "published_unix_millis", "source_unix_millis", "stamp"]
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        PUBLISHED_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        SOURCE_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        STAMP_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        published_unix_millis: int
+        source_unix_millis: int
+        stamp: int
+        def __init__(self, name: _Optional[str] = ..., stamp: _Optional[int] = ..., source_unix_millis: _Optional[int] = ..., published_unix_millis: _Optional[int] = ...) -> None: ...
+    INCOMING_FIELD_NUMBER: _ClassVar[int]
+    MIRRORS_FIELD_NUMBER: _ClassVar[int]
+    incoming: _containers.RepeatedCompositeFieldContainer[SyncProgress.Incoming]
+    mirrors: _containers.RepeatedCompositeFieldContainer[SyncProgress.Mirror]
+    def __init__(self, mirrors: _Optional[_Iterable[_Union[SyncProgress.Mirror, _Mapping]]] = ..., incoming: _Optional[_Iterable[_Union[SyncProgress.Incoming, _Mapping]]] = ...) -> None: ...
+
+class SyncProgressRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class UnfinishedRun(_message.Message):
+    __slots__ = ["missing", "run"]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    missing: _containers.RepeatedCompositeFieldContainer[_compare_pb2.Range]
+    run: Run
+    def __init__(self, run: _Optional[_Union[Run, _Mapping]] = ..., missing: _Optional[_Iterable[_Union[_compare_pb2.Range, _Mapping]]] = ...) -> None: ...

@@ -1,0 +1,241 @@
+from branchgraph.v1 import graph_pb2 as _graph_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Begin(_message.Message):
+    __slots__ = ["after", "at", "branch", "own_last", "retries", "strong"]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    AT_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    OWN_LAST_FIELD_NUMBER: _ClassVar[int]
+    RETRIES_FIELD_NUMBER: _ClassVar[int]
+    STRONG_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    at: int
+    branch: int
+    own_last: int
+    retries: int
+    strong: bool
+    def __init__(self, branch: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ...) -> None: ...
+
+class Commit(_message.Message):
+    __slots__ = ["id"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: CommitId
+    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ...) -> None: ...
+
+class CommitId(_message.Message):
+    __slots__ = ["client", "sent", "sequence"]
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    SENT_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    client: int
+    sent: int
+    sequence: int
+    def __init__(self, client: _Optional[int] = ..., sequence: _Optional[int] = ..., sent: _Optional[int] = ...) -> None: ...
+
+class Committed(_message.Message):
+    __slots__ = ["stamp"]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    stamp: int
+    def __init__(self, stamp: _Optional[int] = ...) -> None: ...
+
+class Edit(_message.Message):
+    __slots__ = ["add", "create", "delete", "link", "put", "set", "set_content", "unlink"]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    CREATE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    LINK_FIELD_NUMBER: _ClassVar[int]
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    SET_CONTENT_FIELD_NUMBER: _ClassVar[int]
+    SET_FIELD_NUMBER: _ClassVar[int]
+    UNLINK_FIELD_NUMBER: _ClassVar[int]
+    add: SetProps
+    create: _graph_pb2.Entity
+    delete: str
+    link: _graph_pb2.Link
+    put: _graph_pb2.Entity
+    set: SetProps
+    set_content: SetContent
+    unlink: _graph_pb2.Link
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ...) -> None: ...
+
+class Entities(_message.Message):
+    __slots__ = ["cursor", "found"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    FOUND_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    found: _containers.RepeatedCompositeFieldContainer[Found]
+    def __init__(self, found: _Optional[_Iterable[_Union[Found, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+
+class Found(_message.Message):
+    __slots__ = ["entity", "links"]
+    ENTITY_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    entity: _graph_pb2.Entity
+    links: LinkPage
+    def __init__(self, entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ...) -> None: ...
+
+class Get(_message.Message):
+    __slots__ = ["content", "ids", "links"]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    content: bool
+    ids: _containers.RepeatedScalarFieldContainer[str]
+    links: bool
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., content: bool = ..., links: bool = ...) -> None: ...
+
+class IdPage(_message.Message):
+    __slots__ = ["cursor", "ids"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    cursor: int
+    ids: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., cursor: _Optional[int] = ...) -> None: ...
+
+class LinkPage(_message.Message):
+    __slots__ = ["cursor", "links"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    links: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Link]
+    def __init__(self, links: _Optional[_Iterable[_Union[_graph_pb2.Link, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+
+class ListLinks(_message.Message):
+    __slots__ = ["cursor", "id", "incoming", "limit", "type"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    INCOMING_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    id: str
+    incoming: bool
+    limit: int
+    type: str
+    def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class Replies(_message.Message):
+    __slots__ = ["draining", "now", "replies"]
+    DRAINING_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
+    REPLIES_FIELD_NUMBER: _ClassVar[int]
+    draining: bool
+    now: int
+    replies: _containers.RepeatedCompositeFieldContainer[Reply]
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ...) -> None: ...
+
+class Reply(_message.Message):
+    __slots__ = ["better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot"]
+    BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    ENTITIES_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    better_node: str
+    committed: Committed
+    entities: Entities
+    id: int
+    ids: IdPage
+    links: LinkPage
+    problem: _graph_pb2.Problem
+    snapshot: int
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ["begin", "commit", "edits", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]
+    BEGIN_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    EDITS_FIELD_NUMBER: _ClassVar[int]
+    GET_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    RESOLVE_FIELD_NUMBER: _ClassVar[int]
+    ROLLBACK_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    TRAVERSE_FIELD_NUMBER: _ClassVar[int]
+    begin: Begin
+    commit: Commit
+    edits: _containers.RepeatedCompositeFieldContainer[Edit]
+    get: Get
+    id: int
+    last: bool
+    links: ListLinks
+    resolve: Resolve
+    rollback: Rollback
+    scan: Scan
+    timeout_millis: int
+    transaction: int
+    traverse: Traverse
+    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ...) -> None: ...
+
+class Requests(_message.Message):
+    __slots__ = ["requests"]
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[Request]
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+
+class Resolve(_message.Message):
+    __slots__ = ["anchor", "branch", "id"]
+    ANCHOR_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    anchor: str
+    branch: int
+    id: CommitId
+    def __init__(self, branch: _Optional[int] = ..., id: _Optional[_Union[CommitId, _Mapping]] = ..., anchor: _Optional[str] = ...) -> None: ...
+
+class Rollback(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class Scan(_message.Message):
+    __slots__ = ["cursor", "type"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    type: str
+    def __init__(self, type: _Optional[str] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+
+class SetContent(_message.Message):
+    __slots__ = ["content", "id"]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    content: bytes
+    id: str
+    def __init__(self, id: _Optional[str] = ..., content: _Optional[bytes] = ...) -> None: ...
+
+class SetProps(_message.Message):
+    __slots__ = ["id", "props"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PROPS_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    props: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Prop]
+    def __init__(self, id: _Optional[str] = ..., props: _Optional[_Iterable[_Union[_graph_pb2.Prop, _Mapping]]] = ...) -> None: ...
+
+class Traverse(_message.Message):
+    __slots__ = ["cursor", "incoming", "limit", "max_depth", "start", "type"]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    INCOMING_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    MAX_DEPTH_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    cursor: int
+    incoming: bool
+    limit: int
+    max_depth: int
+    start: str
+    type: str
+    def __init__(self, start: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., max_depth: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[int] = ...) -> None: ...
