@@ -18,6 +18,7 @@
   <modules>
     <module>api</module>
     <module>client</module>
+    <module>pump</module>
     <module>core</module>
     <module>storage</module>
     <module>transport</module>
@@ -87,6 +88,11 @@
       <dependency>
         <groupId>org.branchgraph</groupId>
         <artifactId>branchgraph-local</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-pump</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-pump</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-core</artifactId>
     </dependency>
     <dependency>

@@ -1,0 +1,4 @@
+package org.branchgraph.pump;
+
+/** How much has travelled. The bytes are those of the compressed chunks. */
+public record Moved(long records, long chunks, long bytes) {}

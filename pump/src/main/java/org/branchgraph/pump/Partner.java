@@ -1,0 +1,90 @@
+package org.branchgraph.pump;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.branchgraph.api.AppliedChunk;
+import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Origin;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.RunStatus;
+import org.branchgraph.api.SettleRequest;
+import org.branchgraph.api.SettleResult;
+import org.branchgraph.api.SyncTargetGrpc;
+
+/** The receiving cluster, and the name that the mirrors go under there. */
+public final class Partner {
+  /** Publishing a run reads every owner that spans chunks once more. */
+  private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(10);
+
+  /** What some files held, and those of their runs that are not published. */
+  public record Applied(Moved moved, List<Run> runs, List<RunStatus> unpublished) {}
+
+  private final Remote cluster;
+  private final Origin origin;
+
+  /** An empty origin stands for a partner token's own name, or else for "origin". */
+  public Partner(Remote cluster, String origin) {
+    this.cluster = cluster;
+    this.origin = Origin.newBuilder().setName(origin).build();
+  }
+
+  public Holdings holdings() {
+    return cluster.call(SyncTargetGrpc.getGetHoldingsMethod(), origin);
+  }
+
+  public List<AppliedChunk> apply(List<ByteString> chunks) {
+    return apply(ApplyRequest.newBuilder().addAllChunks(chunks));
+  }
+
+  /** Applies chunk files, and folders of them, and publishes what can be. */
+  public Applied applyFiles(List<Path> paths, Workers workers, Consumer<Moved> progress) {
+    Meter meter = new Meter(progress);
+    Set<Run> runs = Collections.synchronizedSet(new LinkedHashSet<>());
+    for (List<List<Path>> wave : ChunkFiles.inWavesOfBatches(paths)) {
+      workers.forEach(
+          wave,
+          batch -> {
+            ApplyRequest.Builder request = ApplyRequest.newBuilder();
+            batch.forEach(f -> request.addChunks(ChunkFiles.read(f)).addLabels(f.toString()));
+            List<AppliedChunk> applied = apply(request);
+            for (int i = 0; i < applied.size(); i++) {
+              runs.add(applied.get(i).getRun());
+              meter.count(applied.get(i).getRecords(), request.getChunks(i).size());
+            }
+          });
+      settle(List.of());
+    }
+    return new Applied(meter.total(), List.copyOf(runs), settle(List.copyOf(runs)));
+  }
+
+  /** Has the cluster publish all that it can. Returns how the given runs fell short, if any did. */
+  public List<RunStatus> settle(List<Run> runs) {
+    var request = SettleRequest.newBuilder().setOrigin(origin).addAllRuns(runs).build();
+    SettleResult result;
+    do {
+      result = cluster.call(SyncTargetGrpc.getSettleMethod(), request, SETTLE_PATIENCE);
+    } while (result.getMore());
+    return result.getRunsList().stream()
+        .filter(status -> status.getState() != RunStatus.State.PUBLISHED)
+        .toList();
+  }
+
+  /** Makes the mirrors the writable branches of a cluster that has nothing else. */
+  public List<NamedSnapshot> restore() {
+    return cluster.call(SyncTargetGrpc.getRestoreMethod(), origin).getSnapshotsList();
+  }
+
+  private List<AppliedChunk> apply(ApplyRequest.Builder request) {
+    return cluster
+        .call(SyncTargetGrpc.getApplyChunksMethod(), request.setOrigin(origin).build())
+        .getChunksList();
+  }
+}

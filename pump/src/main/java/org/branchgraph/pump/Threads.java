@@ -1,0 +1,42 @@
+package org.branchgraph.pump;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Workers that are threads, which live for one list of items. */
+record Threads(int count) implements Workers {
+  @Override
+  public <T> void forEach(List<T> items, Consumer<T> task) {
+    AtomicInteger next = new AtomicInteger();
+    Runnable worker =
+        () -> {
+          try {
+            for (int i = next.getAndIncrement(); i < items.size(); i = next.getAndIncrement()) {
+              task.accept(items.get(i));
+            }
+          } finally {
+            // After a failure, this keeps the others from taking more items.
+            next.set(items.size());
+          }
+        };
+    CompletableFuture<?>[] running =
+        IntStream.range(0, Math.min(count, items.size()))
+            .mapToObj(i -> CompletableFuture.runAsync(worker, Threads::start))
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.allOf(running).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static void start(Runnable worker) {
+    Thread thread = new Thread(worker, "branchgraph-pump");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
