@@ -9,29 +9,38 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
-import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.jspecify.annotations.Nullable;
 
 /** One session stream. Partitions do not touch it; it ends with the node, or when told to. */
 final class Connection {
   private static final long RENEWAL_MILLIS = 15_000;
 
   private final Lane lane;
-  private final Server.Door door;
+  private final Lane nodeLane;
+  private final Promise<Frontend.Stream> stream = new Promise<>();
   private final Map<Long, Promise<Reply>> waiting = new LinkedHashMap<>();
-  private Server.@Nullable Stream stream;
+
   private long lastId;
   private long now;
   private boolean open = true;
   private boolean draining;
 
-  Connection(Lane lane, Server.Door door, Caller caller) {
+  Connection(Lane lane, Server.Door door, String token) {
     this.lane = lane;
-    this.door = door;
-    door.lane().execute(() -> stream = door.sessions().open(caller, this::carryBack));
+    Frontend frontend = door.frontend();
+    nodeLane = frontend.lane();
+    Consumer<Failure> ended = unused -> lane.execute(this::close);
+    nodeLane.execute(
+        () -> stream.follow(nodeLane.spawn(() -> frontend.open(token, this::carryBack, ended))));
+    stream.onDone(
+        done -> {
+          if (done.failure() != null) {
+            lane.execute(this::close);
+          }
+        });
     door.process().ended().onDone(unused -> lane.execute(this::close));
     lane.schedule(RENEWAL_MILLIS, this::renew);
   }
@@ -64,7 +73,7 @@ final class Connection {
   void close() {
     if (open) {
       open = false;
-      onNode(end -> end.close().run());
+      onNode(Frontend.Stream::close);
       waiting.values().forEach(reply -> reply.fail(NO_REPLY.because("the connection ended")));
       waiting.clear();
     }
@@ -79,12 +88,19 @@ final class Connection {
 
   private void transmit(Requests requests) {
     if (open) {
-      onNode(end -> end.receive().accept(requests));
+      onNode(end -> end.receive(requests));
     }
   }
 
-  private void onNode(Consumer<Server.Stream> action) {
-    door.lane().execute(() -> action.accept(Invariants.present(stream, "an open session")));
+  private void onNode(Consumer<Frontend.Stream> action) {
+    nodeLane.execute(
+        () ->
+            stream.onDone(
+                done -> {
+                  if (done.failure() == null) {
+                    action.accept(done.await());
+                  }
+                }));
   }
 
   private void carryBack(Replies replies) {

@@ -16,7 +16,7 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
-import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -32,17 +32,17 @@ public final class SimClient {
   private final World world;
   private final Lane lane;
   private final List<? extends Server> servers;
-  private final Caller caller;
+  private final String token;
   private final long id;
   private final Map<Integer, Long> lastCommits = new HashMap<>();
   private long timeoutMillis = 10_000;
   private long sequence;
   private @Nullable Connection connection;
 
-  public SimClient(World world, List<? extends Server> servers, Caller caller) {
+  public SimClient(World world, List<? extends Server> servers, String token) {
     this.world = world;
     this.servers = servers;
-    this.caller = caller;
+    this.token = token;
     lane = world.lane();
     id = world.random().nextLong();
   }
@@ -84,11 +84,12 @@ public final class SimClient {
   /** Makes a unary call once, on any node that is up. */
   public <Q, R> R callOnce(MethodDescriptor<Q, R> method, Q request) {
     Server.Door door = anyDoor();
+    Frontend frontend = door.frontend();
     long millis = timeoutMillis;
     Promise<R> reply =
         lane.on(
-            door.lane(),
-            () -> door.api().call(method, caller, request, door.lane().deadline(millis)));
+            frontend.lane(),
+            () -> frontend.call(method, token, request, frontend.lane().deadline(millis)));
     door.process().ended().onDone(unused -> reply.fail(Failure.Kind.NO_REPLY.because("node died")));
     try {
       return reply.await(lane.deadline(millis + GRACE_MILLIS), "a reply");
@@ -131,7 +132,7 @@ public final class SimClient {
   /** A connection on which the node has spoken. */
   Connection connection() {
     if (connection == null || !connection.takesNewWork()) {
-      connection = new Connection(lane, anyDoor(), caller);
+      connection = new Connection(lane, anyDoor(), token);
     }
     Connection current = connection;
     for (int waited = 0; current.now() == 0; waited++) {

@@ -1,13 +1,10 @@
 package org.branchgraph.sim.world;
 
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: a disk and a wall clock, which outlast the processes that run on it. */
 public final class Host {
-  private static final long START_UNIX_MICROS = 1_800_000_000_000_000L;
 
   private final World world;
   private final String address;
@@ -34,10 +31,8 @@ public final class Host {
     return store;
   }
 
-  public Clock wallClock() {
-    return () ->
-        Stamps.fromUnixMicros(
-            START_UNIX_MICROS + world.nanos() / World.MICROSECOND + clockErrorMillis * 1000);
+  public long wallMicros() {
+    return world.unixMicros() + clockErrorMillis * 1000;
   }
 
   /** The wall clock jumps, and is then this far ahead of true time. */

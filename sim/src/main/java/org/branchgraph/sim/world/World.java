@@ -1,5 +1,6 @@
 package org.branchgraph.sim.world;
 
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -17,6 +18,7 @@ public final class World {
   static final long MICROSECOND = 1_000;
   static final long MILLISECOND = 1_000_000;
 
+  private static final long START_UNIX_MICROS = 1_800_000_000_000_000L;
   private static final long POLL_MILLIS = 20;
   private static final long EVENTS_MAX = Long.getLong("sim.events", 200_000_000);
 
@@ -86,9 +88,18 @@ public final class World {
     return probability > 0 && random.nextDouble() < probability;
   }
 
+  public <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
   /** Virtual time since the run began. */
   public long millis() {
     return nanos / MILLISECOND;
+  }
+
+  /** True time. */
+  public long unixMicros() {
+    return START_UNIX_MICROS + nanos / MICROSECOND;
   }
 
   public SimNetwork network() {
@@ -118,6 +129,15 @@ public final class World {
       }
       sleep(Math.max(POLL_MILLIS, limitMillis / 500));
     }
+  }
+
+  /** Fails the run from a place where something thrown would be swallowed. */
+  public void fail(AssertionError error) {
+    after(
+        0,
+        () -> {
+          throw error;
+        });
   }
 
   /** A machine that is switched off, with an empty disk. */

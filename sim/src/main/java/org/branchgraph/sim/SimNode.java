@@ -1,0 +1,130 @@
+package org.branchgraph.sim;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.node.Node;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.sim.client.Server;
+import org.branchgraph.sim.log.SimReplication;
+import org.branchgraph.sim.world.Host;
+import org.branchgraph.sim.world.SimProcess;
+import org.jspecify.annotations.Nullable;
+
+/** A real node on a simulated host, and the things that can happen to it. */
+public final class SimNode implements Server {
+  private static final long DRAIN_MILLIS_MAX = 30_000;
+
+  private final Host host;
+  private final NodeSettings settings;
+  private final SimReplication replication;
+  private final int laneCount;
+  private @Nullable Node node;
+
+  SimNode(Host host, NodeSettings settings, SimReplication replication, int laneCount) {
+    this.host = host;
+    this.settings = settings;
+    this.replication = replication;
+    this.laneCount = laneCount;
+  }
+
+  public String name() {
+    return settings.name();
+  }
+
+  /** Its peer address. */
+  public String address() {
+    return host.address();
+  }
+
+  /** Its disk and its clock. */
+  public Host host() {
+    return host;
+  }
+
+  public boolean isUp() {
+    return host.isUp();
+  }
+
+  public boolean isReady() {
+    return isUp() && node != null && node.isReady();
+  }
+
+  /** Starts it if it is down, without waiting. */
+  public void start() {
+    if (isUp()) {
+      return;
+    }
+    SimProcess process = host.boot();
+    List<Lane> lanes = Stream.generate(process::newLane).limit(laneCount).toList();
+    SplittableRandom secrets = new SplittableRandom(host.world().random().nextLong());
+    node =
+        new Node(
+            new org.branchgraph.core.node.Host(
+                process, lanes, host.store(), replication.on(process), host::wallMicros, secrets),
+            settings);
+    node.start()
+        .whenComplete(
+            (unused, error) -> {
+              if (error != null) {
+                host.world().fail(new AssertionError(this + " could not start", error));
+              }
+            });
+  }
+
+  /** Cuts its power: writes that were not flushed may be lost. */
+  public void crash() {
+    host.crash();
+  }
+
+  /** Crashes it and empties its disk. */
+  public void wipe() {
+    host.wipe();
+  }
+
+  /** Stops it as an operator would, once it has handed over its work. */
+  public void stop() {
+    SimProcess process = host.process();
+    if (process != null && node != null) {
+      CompletableFuture<Void> drained = node.drain();
+      host.world()
+          .await(
+              this + " to drain",
+              DRAIN_MILLIS_MAX,
+              () -> drained.isDone() || process.ended().isDone());
+      crash();
+    }
+  }
+
+  public void pause() {
+    SimProcess process = host.process();
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    SimProcess process = host.process();
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  @Override
+  public @Nullable Door door() {
+    SimProcess process = host.process();
+    if (process == null || node == null || !node.isReady()) {
+      return null;
+    }
+    List<Frontend> frontends = node.frontends();
+    return new Door(process, frontends.get(host.world().random().nextInt(frontends.size())));
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}
