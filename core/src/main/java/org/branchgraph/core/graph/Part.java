@@ -15,7 +15,11 @@ public enum Part {
   /** Some entity that links to it is condemned. */
   SOURCES_CONDEMNED,
   /** A transaction read it while it was condemned. */
-  PARDON;
+  PARDON,
+  /** In a mirror: the sum of the hashes of its records, incoming links aside. */
+  OWNER_HASH,
+  /** Under the root: how far another branch has been merged into this one. */
+  MERGED;
 
   private static final Part[] ALL = values();
 
@@ -25,6 +29,16 @@ public enum Part {
 
   public byte code() {
     return (byte) ordinal();
+  }
+
+  /** Whether it holds users' data, and is no job's bookkeeping. */
+  public boolean isData() {
+    return isBody() || this == OUT || this == IN;
+  }
+
+  /** Whether it is part of the entity itself: its type, props or content. */
+  public boolean isBody() {
+    return this == HEADER || this == PROP || this == CONTENT;
   }
 
   /** The collector's records are no user data, and count only in the layer that holds them. */
