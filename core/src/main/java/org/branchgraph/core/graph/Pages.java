@@ -37,6 +37,25 @@ public final class Pages {
     return Page.newBuilder().addAllVersions(merged).setResume(resume).build();
   }
 
+  /** The first page followed by the one that was read from where it ended. */
+  public static Page join(Page first, Page next) {
+    return first.toBuilder()
+        .addAllVersions(next.getVersionsList())
+        .setResume(next.getResume())
+        .build();
+  }
+
+  /** The page, ended early if it has more records than the limit. */
+  public static Page cut(Page page, int limit) {
+    if (page.getVersionsCount() <= limit) {
+      return page;
+    }
+    return Page.newBuilder()
+        .addAllVersions(page.getVersionsList().subList(0, limit))
+        .setResume(page.getVersions(limit).getKey())
+        .build();
+  }
+
   public static Page withoutTombstones(Page page) {
     return retain(page, Version::hasValue);
   }
@@ -46,7 +65,7 @@ public final class Pages {
     return retain(page, version -> !Keys.part(version.getKey()).isCollectors());
   }
 
-  private static Page retain(Page page, Predicate<Version> wanted) {
+  public static Page retain(Page page, Predicate<Version> wanted) {
     for (Version version : page.getVersionsList()) {
       if (!wanted.test(version)) {
         List<Version> kept = page.getVersionsList().stream().filter(wanted).toList();

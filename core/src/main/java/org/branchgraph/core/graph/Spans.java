@@ -82,6 +82,17 @@ public final class Spans {
     return span.getTo().size() > shared && span.getTo().startsWith(from.substring(0, shared));
   }
 
+  /** Whether the span is one of the collector's records, and nothing else. */
+  public static boolean isCollectors(Span span) {
+    ByteString from = span.getFrom();
+    return isWithinEntity(span) && Keys.part(from).isCollectors() && span.equals(of(from));
+  }
+
+  /** A bound above every record of the key's entity, and below the next entity. */
+  public static ByteString pastEntity(ByteString key) {
+    return key.substring(0, Keys.partOffset(key)).concat(ByteString.fromHex("7f"));
+  }
+
   /** The part of the span that lies before a position. */
   public static Span before(Span span, int layer, long position) {
     long hash = position - Keys.firstPosition(layer);

@@ -1,0 +1,115 @@
+package org.branchgraph.core.shard;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+
+/**
+ * What a request reads and writes, coarsely: which parts, at which positions. Writes never clash
+ * with writes, since the higher stamp wins, so any number of commits can link to a hub at once.
+ */
+final class Footprint {
+  private static final int WRITE_SHIFT = 16;
+  private static final int ALL_PARTS = (1 << WRITE_SHIFT) - 1;
+
+  private record Range(long first, long last) {}
+
+  /** For each position, a bit for each part read, and above those a bit for each part written. */
+  private final Long2IntMap parts = new Long2IntOpenHashMap(2);
+
+  /** Reads that pass over many entities. */
+  private final List<Range> scans = new ArrayList<>(0);
+
+  private long first = Long.MAX_VALUE;
+  private long last = Long.MIN_VALUE;
+
+  private Footprint() {}
+
+  static Footprint ofReads(int layer, List<Span> spans) {
+    Footprint footprint = new Footprint();
+    spans.forEach(span -> footprint.read(layer, span));
+    return footprint;
+  }
+
+  static Footprint of(CommitRequest request) {
+    int layer = request.getLayer();
+    Footprint footprint = new Footprint();
+    for (Check check : request.getChecksList()) {
+      footprint.add(Keys.position(layer, check.getKey()), 1 << Part.HEADER.code());
+    }
+    for (Reads reads : request.getReadsList()) {
+      reads.getSpansList().forEach(span -> footprint.read(layer, span));
+    }
+    for (Version write : request.getWritesList()) {
+      ByteString key = write.getKey();
+      footprint.add(Keys.position(layer, key), 1 << WRITE_SHIFT << Keys.part(key).code());
+    }
+    return footprint;
+  }
+
+  LongSet positions() {
+    return parts.keySet();
+  }
+
+  boolean hasScans() {
+    return !scans.isEmpty();
+  }
+
+  boolean liesWithin(long from, long to) {
+    return first >= from && last < to;
+  }
+
+  boolean writesAt(long position) {
+    return parts.get(position) > ALL_PARTS;
+  }
+
+  boolean clashesAt(long position, Footprint other) {
+    int mine = parts.get(position);
+    int theirs = other.parts.get(position);
+    return (mine & (theirs >>> WRITE_SHIFT)) != 0 || (theirs & (mine >>> WRITE_SHIFT)) != 0;
+  }
+
+  boolean scansWritesOf(Footprint other) {
+    for (Range scan : scans) {
+      if (scan.last() >= other.first && scan.first() <= other.last) {
+        for (long position : other.positions().toLongArray()) {
+          if (position >= scan.first() && position <= scan.last() && other.writesAt(position)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private void read(int layer, Span span) {
+    long position = Keys.position(layer, span.getFrom());
+    if (Spans.isWithinEntity(span)) {
+      int offset = Keys.partOffset(span.getFrom());
+      int endPart = span.getTo().byteAt(offset) + (span.getTo().size() > offset + 1 ? 1 : 0);
+      add(position, (1 << endPart) - (1 << span.getFrom().byteAt(offset)));
+    } else {
+      Range scan = new Range(position, Keys.firstPosition(layer) + Spans.lastHash(span));
+      scans.add(scan);
+      extend(scan.first(), scan.last());
+    }
+  }
+
+  private void add(long position, int bits) {
+    parts.put(position, parts.get(position) | bits);
+    extend(position, position);
+  }
+
+  private void extend(long from, long to) {
+    first = Math.min(first, from);
+    last = Math.max(last, to);
+  }
+}

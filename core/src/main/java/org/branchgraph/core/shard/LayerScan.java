@@ -1,0 +1,157 @@
+package org.branchgraph.core.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.Store;
+
+/** Reads the pages of one request from the store, at one stamp. */
+final class LayerScan {
+  /** A seek costs about as much as this many steps. */
+  private static final int STEPS_BEFORE_SEEK = 3;
+
+  private static final int REPLY_BYTES = 2 << 20;
+  private static final int REPLY_RECORDS_VISITED = 16_384;
+
+  private final Store store;
+  private final ReadRequest request;
+  private final long stamp;
+  private long newest;
+  private long validUntil = Long.MAX_VALUE;
+  private int bytes;
+  private int visited;
+
+  LayerScan(Store store, ReadRequest request, long stamp) {
+    this.store = store;
+    this.request = request;
+    this.stamp = stamp;
+  }
+
+  /** Whether the layer has a version of these reads above their stamp and up to another. */
+  static boolean changed(Store store, int layer, Reads reads, long until) {
+    ReadRequest request =
+        ReadRequest.newBuilder().setLayer(layer).setSince(reads.getSince()).build();
+    for (Span whole : reads.getSpansList()) {
+      for (Span span = whole; span != null; ) {
+        Page page = new LayerScan(store, request, until).page(span);
+        for (Version version : page.getVersionsList()) {
+          if (reads.getCollector() || !Keys.part(version.getKey()).isCollectors()) {
+            return true;
+          }
+        }
+        span = Spans.after(span, page);
+      }
+    }
+    return false;
+  }
+
+  /** Whether the checked entity exists, as of everything applied. */
+  static boolean exists(Store store, int layer, Check check) {
+    try (Cursor cursor = store.scan(Spans.stored(layer, Spans.of(check.getKey())))) {
+      return cursor.valid() ? StoredValues.isLive(cursor.value()) : check.getInherited();
+    }
+  }
+
+  /** The newest version met above the stamp, or 0. */
+  long newest() {
+    return newest;
+  }
+
+  /** Up to this stamp, the store holds no later version of what was read. */
+  long validUntil() {
+    return validUntil;
+  }
+
+  Page page(Span span) {
+    Page.Builder page = Page.newBuilder();
+    if (isSpent()) {
+      return page.setResume(span.getFrom()).build();
+    }
+    try (Cursor cursor = store.scan(Spans.stored(request.getLayer(), span))) {
+      for (byte[] key = keyAt(cursor); key.length > 0; key = readRecord(cursor, key, page)) {
+        if (isSpent() || isFull(page.getVersionsCount())) {
+          page.setResume(Keys.recordKey(key));
+          break;
+        }
+        visited++;
+      }
+    }
+    return page.build();
+  }
+
+  /**
+   * Takes what is wanted of the record under the cursor, and returns the next record's first key.
+   */
+  private byte[] readRecord(Cursor cursor, byte[] first, Page.Builder page) {
+    int taken = 0;
+    int steps = 0;
+    byte[] key = first;
+    for (; isSameRecord(key, first); key = keyAt(cursor)) {
+      long version = Keys.stamp(key);
+      boolean wanted = request.getHistory() ? !isFull(taken) : taken == 0;
+      if (version > stamp) {
+        newest = Math.max(newest, version);
+        boolean skip = ++steps > STEPS_BEFORE_SEEK;
+        validUntil = Math.min(validUntil, skip ? stamp : version - 1);
+        advance(cursor, skip, first, stamp);
+      } else if (wanted && version > request.getSince()) {
+        page.addVersions(version(key, cursor.value()));
+        taken++;
+        cursor.next();
+      } else {
+        // No version has stamp 0, so this passes them all.
+        advance(cursor, ++steps > STEPS_BEFORE_SEEK, first, 0);
+      }
+    }
+    return key;
+  }
+
+  private void advance(Cursor cursor, boolean seek, byte[] record, long toStamp) {
+    if (seek) {
+      cursor.seek(Keys.stored(request.getLayer(), Keys.recordKey(record), toStamp));
+    } else {
+      cursor.next();
+    }
+  }
+
+  private Version version(byte[] storedKey, byte[] storedValue) {
+    ByteString key = Keys.recordKey(storedKey);
+    Version.Builder version = Version.newBuilder().setKey(key).setStamp(Keys.stamp(storedKey));
+    bytes += storedKey.length + storedValue.length;
+    if (StoredValues.isLive(storedValue)) {
+      version.setValue(StoredValues.value(storedValue));
+      if (request.getContent() && Keys.part(key) == Part.CONTENT) {
+        byte[] content = Invariants.present(store.get(Column.CONTENT, storedKey), "content");
+        version.setContent(UnsafeByteOperations.unsafeWrap(content));
+        bytes += content.length;
+      }
+    }
+    return version.build();
+  }
+
+  private boolean isFull(int versions) {
+    return request.getLimit() > 0 && versions >= request.getLimit();
+  }
+
+  private boolean isSpent() {
+    return bytes >= REPLY_BYTES || visited >= REPLY_RECORDS_VISITED;
+  }
+
+  private static byte[] keyAt(Cursor cursor) {
+    return cursor.valid() ? cursor.key() : new byte[0];
+  }
+
+  private static boolean isSameRecord(byte[] key, byte[] other) {
+    int length = other.length - Keys.STAMP_BYTES;
+    return key.length == other.length && Arrays.equals(key, 0, length, other, 0, length);
+  }
+}

@@ -1,0 +1,264 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica does only while it leads: it decides what goes into the log. One for each term.
+ */
+final class Leader {
+  private static final long LOCK_WAIT_MILLIS = 2000;
+  private static final Comparator<Claim> OLDEST_FIRST =
+      Comparator.comparingLong(Claim::getAge).thenComparingLong(Claim::getOwner);
+
+  final Proposer proposer;
+  final Reservations reservations;
+
+  private final Replica replica;
+  private final ShardState state;
+  private final Locks locks;
+
+  /** Refusals that are logged but not applied yet. */
+  private final Map<CommitId, Integer> refusing = new HashMap<>();
+
+  private @Nullable Promise<Done> splitEnded;
+
+  Leader(Replica replica, Proposer proposer) {
+    this.replica = replica;
+    this.proposer = proposer;
+    state = replica.state;
+    locks = replica.locks;
+    reservations = new Reservations(replica.lane);
+  }
+
+  /** Commits or prepares. Any failure but {@code NO_REPLY} means that it never will. */
+  long commit(CommitRequest request) {
+    Footprint footprint = Footprint.of(request);
+    try {
+      admit(request, footprint);
+    } finally {
+      reservations.release(footprint, request.getClaim());
+    }
+    long stamp = proposer.issue(Math.max(request.getAfter(), request.getId().getSent()));
+    Locks.Hold hold = locks.take(request, footprint, stamp);
+    replica.load().noteCommit(footprint);
+    Promise<Done> applied = proposer.append(command(request, stamp));
+    applied.onDone(unused -> locks.release(hold));
+    applied.await();
+    return stamp;
+  }
+
+  /** Returns when the request passes every check and nothing pending could change that. */
+  private void admit(CommitRequest request, Footprint footprint) {
+    Promise<Done> turn = reservations.obstacle(footprint, request.getClaim());
+    if (turn != null) {
+      turn.await();
+    }
+    Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
+    while (true) {
+      awaitSplit();
+      replica.requireHolds(footprint);
+      replica.requireLive(request.getLayer());
+      requireWelcome(request);
+      validateReads(request);
+      Locks.Hold obstacle = locks.clashing(footprint, unused -> true);
+      if (obstacle == null) {
+        request.getChecksList().forEach(check -> validate(request.getLayer(), check));
+        return;
+      }
+      if (mustYield(request, footprint)) {
+        throw LOCKED.because("an older transaction holds a lock");
+      }
+      try {
+        obstacle.released.await(patience, "a lock");
+      } catch (Failure timedOut) {
+        throw LOCKED.because(timedOut.getMessage());
+      }
+    }
+  }
+
+  /** A prepare waits only for younger ones, so that no two can wait for each other. */
+  private boolean mustYield(CommitRequest request, Footprint footprint) {
+    Claim mine = request.getClaim();
+    return request.getParticipantsCount() > 0
+        && locks.clashing(
+                footprint, hold -> hold.claim != null && OLDEST_FIRST.compare(hold.claim, mine) < 0)
+            != null;
+  }
+
+  private void requireWelcome(CommitRequest request) {
+    CommitId id = request.getId();
+    int refused = state.refusedUpTo(id);
+    if (!refusing.isEmpty()) {
+      refused = Math.max(refused, refusing.getOrDefault(id, 0));
+    }
+    if (refused == Attempt.ALL || id.getSent() + Attempt.ADMISSION_WINDOW < proposer.now()) {
+      throw UNAVAILABLE.because("the commit arrived too late, and was refused");
+    } else if (request.getAttempt() <= refused) {
+      throw LOCKED.because("this attempt was given up");
+    }
+    proposer.requireRoom();
+  }
+
+  private void validateReads(CommitRequest request) {
+    for (Reads reads : request.getReadsList()) {
+      replica.requireRetained(reads.getSince());
+      if (LayerScan.changed(replica.store, request.getLayer(), reads, Long.MAX_VALUE)) {
+        throw CONFLICT.because("another commit changed what this transaction read; run it again");
+      }
+    }
+  }
+
+  private void validate(int layer, Check check) {
+    if (LayerScan.exists(replica.store, layer, check) != check.getExists()) {
+      String id = Keys.entity(check.getKey());
+      throw check.getExists()
+          ? NOT_FOUND.because("there is no entity '" + id + "'")
+          : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
+    }
+  }
+
+  private static Command command(CommitRequest request, long stamp) {
+    Command.Builder command = Command.newBuilder();
+    if (request.getParticipantsCount() > 0) {
+      return command.setPrepare(Prepared.newBuilder().setRequest(request).setStamp(stamp)).build();
+    }
+    return command
+        .setCommit(
+            Commit.newBuilder()
+                .setLayer(request.getLayer())
+                .setId(request.getId())
+                .setAttempt(request.getAttempt())
+                .setStamp(stamp)
+                .addAllWrites(request.getWritesList()))
+        .build();
+  }
+
+  /** Whoever takes the locks next must stamp above this commit, even if it only read here. */
+  void decide(Decision decision) {
+    proposer.witness(decision.getStamp());
+    proposer.append(Command.newBuilder().setDecision(decision).build()).await();
+  }
+
+  /** Closes the door on a commit, and then says how far it had come. */
+  Fate refuse(Refusal refusal) {
+    if (refusal.hasAnchor()) {
+      awaitSplit();
+      replica.requireHolds(refusal.getAnchor());
+    }
+    Shard shard = replica.shard();
+    CommitId id = refusal.getId();
+    refusing.merge(id, refusal.getAttempt(), Math::max);
+    proposer.append(Command.newBuilder().setRefusal(refusal).build()).await();
+    refusing.remove(id, refusal.getAttempt());
+    requireLeading();
+
+    // In this order, because a decision moves a commit from the one place to the other.
+    Fate.Builder fate = Fate.newBuilder().setShard(shard);
+    for (ShardState.Undecided each : state.undecided()) {
+      if (each.prepared().getRequest().getId().equals(id)) {
+        Prepared.Builder brief = each.prepared().toBuilder();
+        brief.getRequestBuilder().clearWrites().clearReads().clearChecks();
+        fate.addPrepared(brief);
+      }
+    }
+    Decision committed = replica.outcomes.submit(refusal).await().get(id);
+    requireLeading();
+    if (committed != null) {
+      fate.setCommitted(committed);
+    } else if (refusal.getSince() < replica.horizon().getJournal()) {
+      throw EXPIRED.because("the commit is too old for its outcome to be known");
+    }
+    return fate.build();
+  }
+
+  void upkeep(Upkeep upkeep) {
+    awaitSplit();
+    switch (upkeep.getKindCase()) {
+      case CLOSE -> {
+        proposer.advance(upkeep.getClose());
+        proposer.nextEntry().await();
+      }
+      case REWRITE -> rewrite(upkeep.getRewrite());
+      case LAYER ->
+          log(Upkeep.newBuilder().setLayer(upkeep.getLayer().toBuilder().setSince(proposer.now())));
+      case SPLIT -> split(upkeep.getSplit().getChild());
+      case HORIZON, KIND_NOT_SET -> log(upkeep.toBuilder());
+    }
+  }
+
+  private void rewrite(Rewrite rewrite) {
+    proposer.requireRoom();
+    for (List<Version> versions : List.of(rewrite.getPutsList(), rewrite.getRemovalsList())) {
+      versions.forEach(
+          each -> replica.requireHolds(Keys.position(rewrite.getLayer(), each.getKey())));
+    }
+    log(Upkeep.newBuilder().setRewrite(rewrite));
+    if (!state.admits(rewrite)) {
+      throw CONFLICT.because("a later job has taken over the branch, or it is gone");
+    }
+  }
+
+  /** Prepares name their participants by shard, so none may be open across a split. */
+  private void split(Shard proposed) {
+    Shard shard = replica.shard();
+    if (proposed.getFrom() == shard.getTo()) {
+      return;
+    }
+    replica.requireHolds(proposed.getFrom());
+    replica.requireHolds(proposed.getFrom() - 1);
+    Promise<Done> ended = new Promise<>();
+    splitEnded = ended;
+    try {
+      Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
+      for (Locks.Hold open = locks.anyPrepare(); open != null; open = locks.anyPrepare()) {
+        open.released.await(patience, "prepared transactions to end");
+      }
+      requireLeading();
+      Shard.Builder child = proposed.toBuilder().setTo(shard.getTo()).setParent(shard.getId());
+      if (child.getMembersCount() == 0) {
+        child.addAllMembers(replica.log().members());
+      }
+      log(Upkeep.newBuilder().setSplit(Split.newBuilder().setChild(child)));
+    } finally {
+      splitEnded = null;
+      ended.complete(Done.DONE);
+    }
+  }
+
+  private void log(Upkeep.Builder upkeep) {
+    proposer.append(Command.newBuilder().setUpkeep(upkeep).build()).await();
+  }
+
+  private void awaitSplit() {
+    while (splitEnded != null) {
+      splitEnded.await();
+    }
+    requireLeading();
+  }
+
+  void requireLeading() {
+    if (!equals(replica.leader())) {
+      throw WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
+    }
+  }
+}

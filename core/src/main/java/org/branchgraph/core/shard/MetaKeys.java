@@ -1,0 +1,47 @@
+package org.branchgraph.core.shard;
+
+import java.nio.ByteBuffer;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+
+/** The keys of a shard's own state: {@code shard(4) kind(1) rest}. */
+record MetaKeys(int shard) {
+  static final char JOURNAL = 'j';
+  static final char LAYER = 'l';
+  static final char PREPARED = 'p';
+  static final char REFUSAL = 'r';
+  private static final char PROGRESS = 's';
+
+  byte[] progress() {
+    return start(PROGRESS, 0).array();
+  }
+
+  byte[] journal(long closed) {
+    return start(JOURNAL, 8).putLong(closed).array();
+  }
+
+  byte[] layer(int layer) {
+    return start(LAYER, 4).putInt(layer).array();
+  }
+
+  byte[] prepared(Attempt attempt) {
+    return withId(PREPARED, attempt.id(), 4).putInt(attempt.number()).array();
+  }
+
+  byte[] refusal(CommitId id) {
+    return withId(REFUSAL, id, 0).array();
+  }
+
+  KeyRange all(char kind) {
+    return new KeyRange(Column.META, start(kind, 0).array(), start(kind + 1, 0).array());
+  }
+
+  private ByteBuffer withId(char kind, CommitId id, int more) {
+    return start(kind, 16 + more).putLong(id.getClient()).putLong(id.getSequence());
+  }
+
+  private ByteBuffer start(int kind, int more) {
+    return ByteBuffer.allocate(5 + more).putInt(shard).put((byte) kind);
+  }
+}

@@ -1,0 +1,120 @@
+package org.branchgraph.core.shard;
+
+import java.util.List;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+
+/**
+ * Finds out whether a commit took effect, and makes that final: every participant first refuses the
+ * commit if it has not seen it, so all who ask get the same answer. Each method returns the
+ * commit's stamp, or 0 if it never will commit.
+ */
+public final class Outcomes {
+  private static final long ANNOUNCE_MILLIS = 2000;
+
+  private final Router router;
+
+  public Outcomes(Router router) {
+    this.router = router;
+  }
+
+  /** Settles one attempt, which cannot have committed below the given stamp. */
+  public long settle(Attempt attempt, List<Integer> participants, long since, Deadline deadline) {
+    Refusal refusal =
+        Refusal.newBuilder()
+            .setId(attempt.id())
+            .setAttempt(attempt.number())
+            .setSince(since)
+            .build();
+    List<Promise<Fate>> fates =
+        participants.stream()
+            .map(
+                shard ->
+                    deadline
+                        .lane()
+                        .spawn(
+                            () -> router.leaderCall(shard, ShardCalls.REFUSE, refusal, deadline)))
+            .toList();
+    long stamp = verdict(attempt, fates);
+    if (participants.size() > 1) {
+      announce(attempt.decided(stamp), participants);
+    }
+    return stamp;
+  }
+
+  long settle(Prepared prepared, Deadline deadline) {
+    CommitRequest request = prepared.getRequest();
+    return settle(
+        Attempt.of(request), request.getParticipantsList(), prepared.getStamp(), deadline);
+  }
+
+  /** Settles all attempts of a commit. Each of them had the holder of the anchor take part. */
+  public long resolve(CommitId id, long anchor, Deadline deadline) {
+    Refusal refusal =
+        Refusal.newBuilder().setId(id).setAttempt(Attempt.ALL).setSince(id.getSent()).build();
+    Refusal anchored = refusal.toBuilder().setAnchor(anchor).build();
+    Fate fate =
+        router.routed(
+            deadline,
+            map ->
+                router.leaderCall(
+                    map.shardAt(anchor).getId(), ShardCalls.REFUSE, anchored, deadline));
+    while (!fate.hasCommitted()) {
+      for (Prepared prepared : fate.getPreparedList()) {
+        long stamp = settle(prepared, deadline);
+        if (stamp != 0) {
+          return stamp;
+        }
+      }
+      // If the shard was split off since, the commit may be in its parent's journal.
+      if (fate.getShard().getBornAt() < id.getSent() || fate.getShard().getParent() == 0) {
+        return 0;
+      }
+      fate = router.leaderCall(fate.getShard().getParent(), ShardCalls.REFUSE, refusal, deadline);
+    }
+    return fate.getCommitted().getStamp();
+  }
+
+  /** Tells the participants, without waiting: one that does not hear will ask. */
+  public void announce(Decision decision, List<Integer> participants) {
+    Deadline deadline = router.lane().deadline(ANNOUNCE_MILLIS);
+    for (int shard : participants) {
+      router.lane().spawn(() -> router.leaderCall(shard, ShardCalls.DECIDE, decision, deadline));
+    }
+  }
+
+  private static long verdict(Attempt attempt, List<Promise<Fate>> fates) {
+    long stamp = 0;
+    Failure unanswered = null;
+    for (Promise<Fate> answer : fates) {
+      if (answer.settle() != null) {
+        unanswered = answer.failure();
+        continue;
+      }
+      Fate fate = answer.await();
+      if (fate.hasCommitted()) {
+        Decision committed = fate.getCommitted();
+        return committed.getAttempt() == attempt.number() ? committed.getStamp() : 0;
+      }
+      long prepared = preparedAt(fate, attempt);
+      if (prepared == 0) {
+        return 0;
+      }
+      stamp = Math.max(stamp, prepared);
+    }
+    if (unanswered != null) {
+      throw unanswered;
+    }
+    return stamp;
+  }
+
+  private static long preparedAt(Fate fate, Attempt attempt) {
+    return fate.getPreparedList().stream()
+        .filter(prepared -> prepared.getRequest().getAttempt() == attempt.number())
+        .mapToLong(Prepared::getStamp)
+        .findFirst()
+        .orElse(0);
+  }
+}

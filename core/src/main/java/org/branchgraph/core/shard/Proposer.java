@@ -1,0 +1,184 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+
+/**
+ * For one term of leadership, issues a shard's stamps and gathers its commands into log entries. An
+ * entry costs far more than a command, so entries grow with the load.
+ */
+final class Proposer {
+  /** An idle leader still logs this often, which moves the closed stamp and the ceiling on. */
+  private static final long IDLE_ENTRY_MILLIS = 1000;
+
+  /** Long enough to reach the next idle entry, and about what a failover takes anyway. */
+  private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
+
+  private static final long CEILING_LEAD_MIN = 100 * Stamps.MILLISECOND;
+  private static final long FUTURE_MAX = 30 * Stamps.SECOND;
+  private static final int ENTRIES_IN_FLIGHT_MAX = 2;
+  private static final int COMMANDS_PER_LINGER_MILLI = 8;
+  private static final int LINGER_MILLIS_MAX = 5;
+  private static final int WAITING_COMMANDS_MAX = 20_000;
+  private static final int WAITING_BYTES_MAX = 64 << 20;
+
+  private record Proposal(Entry entry, Promise<Done> applied) {}
+
+  private final Lane lane;
+  private final Clock wall;
+  private final ReplicatedLog log;
+  private final int issuer;
+  private final long term;
+  private final Queue<Proposal> inFlight = new ArrayDeque<>();
+
+  private Entry.Builder open = Entry.newBuilder();
+  private Promise<Done> openApplied = new Promise<>();
+  private long openBytes;
+  private boolean entryWanted;
+  private boolean flushDue;
+  private long lastEntryNanos;
+  private long lingerMillis;
+  private boolean ended;
+
+  /** At or above every stamp issued or promised, by this leader or an earlier one. */
+  private long clock;
+
+  private long ceiling;
+
+  Proposer(Lane lane, Clock wall, ReplicatedLog log, Progress start, long term) {
+    this.lane = lane;
+    this.wall = wall;
+    this.log = log;
+    this.term = term;
+    issuer = start.getShard().getId();
+    ceiling = start.getCeiling();
+    clock = Math.max(start.getClosed(), ceiling);
+    lastEntryNanos = lane.nanos() - IDLE_ENTRY_MILLIS * 1_000_000;
+    keepAlive();
+  }
+
+  long term() {
+    return term;
+  }
+
+  long now() {
+    clock = Math.max(clock, wall.now());
+    return clock;
+  }
+
+  /** A new stamp, above the given one. Its command must be appended before the next await. */
+  long issue(long after) {
+    advance(after);
+    clock = Stamps.next(clock, issuer);
+    return clock;
+  }
+
+  /** Issues nothing more at or below the stamp. One bad clock must not drag the shard along. */
+  void advance(long stamp) {
+    if (stamp > now() + FUTURE_MAX) {
+      throw UNAVAILABLE.because("stamp " + stamp + " lies in the future; check the nodes' clocks");
+    }
+    clock = Math.max(clock, stamp);
+  }
+
+  /** As {@link #advance}, for a stamp that is already a fact. */
+  void witness(long stamp) {
+    clock = Math.max(clock, stamp);
+  }
+
+  void requireRoom() {
+    if (open.getCommandsCount() >= WAITING_COMMANDS_MAX || openBytes >= WAITING_BYTES_MAX) {
+      throw UNAVAILABLE.because("shard " + issuer + " is overloaded; try again later");
+    }
+  }
+
+  /** Ends once the command is applied, or with {@code NO_REPLY} if the term ends first. */
+  Promise<Done> append(Command command) {
+    open.addCommands(command);
+    openBytes += command.getSerializedSize();
+    return nextEntry();
+  }
+
+  /** Ends once an entry proposed after this call is applied, which proves that this still leads. */
+  Promise<Done> nextEntry() {
+    entryWanted = true;
+    flushSoon();
+    return openApplied;
+  }
+
+  /** The entry that the log will apply next. */
+  Entry oldest() {
+    return inFlight.element().entry();
+  }
+
+  void oldestApplied() {
+    inFlight.remove().applied().complete(Done.DONE);
+    flushSoon();
+  }
+
+  void end() {
+    ended = true;
+    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied));
+    for (Proposal lost : inFlight) {
+      lost.applied().fail(NO_REPLY.because("shard " + issuer + " lost its leader"));
+    }
+  }
+
+  private long millisSinceEntry() {
+    return (lane.nanos() - lastEntryNanos) / 1_000_000;
+  }
+
+  private void keepAlive() {
+    if (ended) {
+      return;
+    }
+    long pause = IDLE_ENTRY_MILLIS - millisSinceEntry();
+    if (pause <= 0) {
+      entryWanted = true;
+      flushSoon();
+    }
+    lane.schedule(pause <= 0 ? IDLE_ENTRY_MILLIS : pause, this::keepAlive);
+  }
+
+  private void flushSoon() {
+    if (flushDue || !entryWanted || inFlight.size() >= ENTRIES_IN_FLIGHT_MAX) {
+      return;
+    }
+    flushDue = true;
+    long pause = lingerMillis - millisSinceEntry();
+    if (pause > 0) {
+      lane.schedule(pause, this::flush);
+    } else {
+      lane.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    if (ended) {
+      return;
+    }
+    // A stamp of its own, so that no two entries share a key in the journal.
+    long closed = issue(0);
+    ceiling = Math.max(ceiling, Math.max(wall.now() + CEILING_LEAD, closed + CEILING_LEAD_MIN));
+    Entry entry = open.setClosed(closed).setCeiling(ceiling).build();
+    inFlight.add(new Proposal(entry, openApplied));
+    open = Entry.newBuilder();
+    openApplied = new Promise<>();
+    openBytes = 0;
+    entryWanted = false;
+    flushDue = false;
+    lastEntryNanos = lane.nanos();
+    lingerMillis =
+        Math.min(LINGER_MILLIS_MAX, entry.getCommandsCount() / COMMANDS_PER_LINGER_MILLI);
+    log.propose(term, entry.toByteArray());
+  }
+}

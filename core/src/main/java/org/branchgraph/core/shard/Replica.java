@@ -1,0 +1,241 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of one shard. It lives on one lane. */
+public final class Replica implements StateMachine {
+  final Lane lane;
+  final Store store;
+  final Locks locks = new Locks();
+  final ShardState state;
+  final Batcher<Refusal, Map<CommitId, Decision>> outcomes;
+
+  private final int id;
+  private final Clock clock;
+  private final Replicas.Listener listener;
+  private final Journal journal;
+  private final Load load = new Load();
+  private @Nullable ReplicatedLog log;
+  private @Nullable Leader leader;
+  private @Nullable String leadingNode;
+  private int restores;
+
+  Replica(int id, Lane lane, Store store, Clock clock, Replicas.Listener listener) {
+    this.id = id;
+    this.lane = lane;
+    this.store = store;
+    this.clock = clock;
+    this.listener = listener;
+    MetaKeys keys = new MetaKeys(id);
+    Journal stored = new Journal(store, keys);
+    journal = stored;
+    outcomes = new Batcher<>(lane, asked -> lane.offload(() -> stored.outcomes(asked)).await());
+    state = new ShardState(store, keys, locks);
+    state.load();
+  }
+
+  /** Writes the state from which a new shard starts. Flush the store before opening it. */
+  public static void found(Store store, Shard shard) {
+    Batch batch = new Batch();
+    ShardState.found(batch, Progress.newBuilder().setShard(shard));
+    store.write(batch);
+  }
+
+  /** Removes all that a replica with this range stored. */
+  public static void erase(Store store, Shard shard) {
+    Batch batch = new Batch();
+    ShardState.ranges(shard).forEach(batch::clear);
+    store.write(batch);
+  }
+
+  void start(Function<Replica, ReplicatedLog> opener) {
+    log = opener.apply(this);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** False until a new member has its snapshot; it then holds no position. */
+  public boolean hasState() {
+    return appliedIndex() > 0;
+  }
+
+  /** Its present range. The members are those that founded it. */
+  public Shard shard() {
+    return state.progress().getShard();
+  }
+
+  public ReplicatedLog log() {
+    return Invariants.present(log, "an open log");
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  public Horizon horizon() {
+    return state.progress().getHorizon();
+  }
+
+  public List<LayerState> layerStates() {
+    return state.layers();
+  }
+
+  public Load load() {
+    return load;
+  }
+
+  public ReplicaStatus status(int layer) {
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setShard(shard())
+            .setSafe(state.safe(layer))
+            .setAppliedIndex(appliedIndex());
+    if (leader != null) {
+      status.setTerm(leader.proposer.term()).setClock(leader.proposer.now());
+    } else if (leadingNode != null) {
+      status.setLeader(leadingNode);
+    }
+    return status.build();
+  }
+
+  /**
+   * Waits until the store holds every version of the span up to the stamp. Whoever then scans it
+   * off the lane must call this again afterwards, to be sure that the replica was still there.
+   */
+  public void awaitReadable(int layer, Span span, long stamp, boolean pinned) {
+    ReplicaReads reads = new ReplicaReads(this);
+    reads.awaitSettled(layer, List.of(span), stamp);
+    reads.requireReadable(layer, List.of(span), stamp, pinned);
+  }
+
+  /**
+   * The sorted hashes of at least the layer's entities that commits (not rewrites) have changed
+   * above the stamp; null if the journal does not reach back that far. Waits.
+   */
+  public long @Nullable [] changedHashes(int layer, long since) {
+    int before = restores;
+    long[] hashes = lane.offload(() -> journal.changedHashes(layer, since)).await();
+    boolean complete = since >= Math.max(shard().getBornAt(), horizon().getJournal());
+    return complete && hasState() && before == restores ? hashes : null;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return state.progress().getAppliedIndex();
+  }
+
+  @Override
+  public List<Member> founders() {
+    return shard().getMembersList();
+  }
+
+  @Override
+  public void apply(long index, byte[] bytes) {
+    Leader leading = leader;
+    Entry entry = leading == null ? Protos.parse(Entry.parser(), bytes) : leading.proposer.oldest();
+    List<Shard> children = state.apply(index, entry);
+    if (leading != null) {
+      leading.proposer.oldestApplied();
+    }
+    children.forEach(listener::born);
+  }
+
+  @Override
+  public void lead(long term) {
+    follow(null);
+    leader = new Leader(this, new Proposer(lane, clock, log(), state.progress(), term));
+  }
+
+  @Override
+  public void follow(@Nullable String node) {
+    Leader former = leader;
+    leader = null;
+    leadingNode = node;
+    if (former != null) {
+      former.proposer.end();
+    }
+  }
+
+  @Override
+  public List<KeyRange> ranges() {
+    return hasState() ? ShardState.ranges(shard()) : List.of(KeyRange.ofGroup(id));
+  }
+
+  @Override
+  public void restoring() {
+    follow(leadingNode);
+    state.forget();
+  }
+
+  @Override
+  public void restored() {
+    restores++;
+    state.load();
+  }
+
+  @Nullable Leader leader() {
+    return leader;
+  }
+
+  Leader requireLeader() {
+    if (leader == null) {
+      throw WRONG_REPLICA.because("this replica of shard " + id + " does not lead");
+    }
+    return leader;
+  }
+
+  void requireHolds(long position) {
+    if (position < shard().getFrom() || position >= shard().getTo()) {
+      throw misdirected();
+    }
+  }
+
+  void requireHolds(Footprint footprint) {
+    if (!footprint.liesWithin(shard().getFrom(), shard().getTo())) {
+      throw misdirected();
+    }
+  }
+
+  private Failure misdirected() {
+    return hasState()
+        ? WRONG_SHARD.because("shard " + id + " has been split")
+        : WRONG_REPLICA.because("this replica of shard " + id + " is catching up");
+  }
+
+  void requireLive(int layer) {
+    if (state.layer(layer).getLife() != LayerState.Life.LIVE) {
+      throw NOT_FOUND.because("the branch has been deleted");
+    }
+  }
+
+  void requireRetained(long stamp) {
+    if (stamp < horizon().getReads()) {
+      throw EXPIRED.because("stamp " + stamp + " is past retention; read at a later one");
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Deadline;
+
+/** Serves a replica's reads. It answers at a stamp only when nothing more can commit below it. */
+final class ReplicaReads {
+  private static final long WAIT_MILLIS = 1000;
+  private static final int RESERVED_ENTITIES_MAX = 64;
+
+  private final Replica replica;
+
+  ReplicaReads(Replica replica) {
+    this.replica = replica;
+  }
+
+  ReadReply read(ReadRequest request) {
+    int layer = request.getLayer();
+    List<Span> spans = request.getSpansList();
+    long stamp = request.getStamp();
+    long settled = request.getSettledAt() == 0 ? stamp : request.getSettledAt();
+    if (request.getFreshness() == Freshness.RECENT) {
+      stamp = Math.max(stamp, replica.state.progress().getClosed());
+      settled = stamp;
+    } else if (request.getFreshness() == Freshness.LATEST) {
+      settled = Math.max(stamp, latest(request));
+      stamp = stamp == 0 ? settled : stamp;
+    }
+    awaitSettled(layer, spans, settled);
+    requireReadable(layer, spans, stamp, request.getPinned());
+    replica.load().noteRead();
+
+    Shard shard = replica.shard();
+    LayerScan scan = new LayerScan(replica.store, request, stamp);
+    ReadReply.Builder reply = ReadReply.newBuilder().setStamp(stamp);
+    for (Span span : spans) {
+      Span held = Spans.before(span, layer, shard.getTo());
+      Page page = scan.page(held);
+      boolean cut = page.getResume().isEmpty() && !held.equals(span);
+      reply.addPages(cut ? page.toBuilder().setResume(held.getTo()).build() : page);
+    }
+    // A mirror's stamps are another cluster's, of which the closed stamp says nothing.
+    long known = request.getSettledAt() == 0 ? Math.max(settled, replica.state.safe(layer)) : stamp;
+    return reply
+        .setNewest(scan.newest())
+        .setValidUntil(Math.max(stamp, Math.min(known, scan.validUntil())))
+        .setWholeLayer(
+            shard.getFrom() <= Keys.firstPosition(layer)
+                && shard.getTo() >= Keys.firstPosition(layer + 1))
+        .build();
+  }
+
+  void refresh(RefreshRequest request) {
+    int layer = request.getLayer();
+    Reads reads = request.getReads();
+    awaitSettled(layer, reads.getSpansList(), request.getStamp());
+    replica.requireHolds(Footprint.ofReads(layer, reads.getSpansList()));
+    requireReadable(layer, reads.getSpansList(), reads.getSince(), false);
+    if (LayerScan.changed(replica.store, layer, reads, request.getStamp())) {
+      throw CONFLICT.because("another commit changed what this transaction read; run it again");
+    }
+  }
+
+  /** A stamp at or above every commit and prepare that this shard has acknowledged. */
+  private long latest(ReadRequest request) {
+    Leader leader = replica.requireLeader();
+    if (request.getConfirm()) {
+      leader.proposer.nextEntry().await();
+    }
+    if (request.hasClaim() && request.getSpansCount() <= RESERVED_ENTITIES_MAX) {
+      reserve(leader, request);
+    }
+    leader.requireLeading();
+    replica.requireLive(request.getLayer());
+    return leader.proposer.now();
+  }
+
+  private void reserve(Leader leader, ReadRequest request) {
+    long[] positions =
+        Footprint.ofReads(request.getLayer(), request.getSpansList()).positions().toLongArray();
+    Arrays.sort(positions);
+    Deadline patience = replica.lane.deadline(WAIT_MILLIS);
+    for (long position : positions) {
+      if (leader.reservations.reserve(position, request.getClaim())) {
+        // Writers may be waiting behind these locks; reading before them would be in vain.
+        for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
+          hold.released.await(patience, "a lock");
+        }
+      }
+    }
+  }
+
+  /** Waits until the store holds every version of the spans that there will be up to the stamp. */
+  void awaitSettled(int layer, List<Span> spans, long stamp) {
+    Footprint footprint = null;
+    Deadline patience = null;
+    while (true) {
+      if (stamp > replica.state.progress().getClosed()) {
+        Proposer proposer = replica.requireLeader().proposer;
+        proposer.advance(stamp);
+        // Above the logged ceiling, a later leader would not know of the promise.
+        if (stamp > replica.state.progress().getCeiling()) {
+          proposer.nextEntry().await();
+          continue;
+        }
+      }
+      if (replica.locks.isEmpty()) {
+        return;
+      }
+      footprint = footprint == null ? Footprint.ofReads(layer, spans) : footprint;
+      Locks.Hold pending = replica.locks.clashing(footprint, hold -> hold.stamp <= stamp);
+      if (pending == null) {
+        return;
+      }
+      patience = patience == null ? replica.lane.deadline(WAIT_MILLIS) : patience;
+      pending.released.await(patience, "a commit in progress");
+    }
+  }
+
+  void requireReadable(int layer, List<Span> spans, long stamp, boolean pinned) {
+    for (Span span : spans) {
+      replica.requireHolds(Keys.position(layer, span.getFrom()));
+    }
+    if (replica.state.layer(layer).getLife() == LayerState.Life.DROPPED) {
+      throw EXPIRED.because("the branch was deleted, and its records are gone");
+    }
+    if (!pinned) {
+      replica.requireRetained(stamp);
+    }
+  }
+}
