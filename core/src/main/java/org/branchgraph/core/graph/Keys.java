@@ -85,6 +85,13 @@ public final class Keys {
     return Part.of(key.byteAt(partOffset(key)));
   }
 
+  /** Whether these bytes name a record, unlike some bounds of spans. */
+  public static boolean isRecord(ByteString key) {
+    return key.size() > HASH_BYTES + 2
+        && key.size() > partOffset(key)
+        && key.byteAt(partOffset(key)) < Part.values().length;
+  }
+
   /** The length of the prefix that all keys of the entity share. */
   public static int partOffset(ByteString key) {
     return HASH_BYTES + 2 + length(key, HASH_BYTES);

@@ -22,6 +22,9 @@ public final class Limits {
   public static final int TRANSACTION_EDITS_MAX = 100_000;
   public static final int TRANSACTION_BYTES_MAX = 64 << 20;
 
+  /** Not counted against the limit, which is on users' bytes. */
+  public static final int FRAMING_BYTES_PER_EDIT = 32;
+
   private Limits() {}
 
   public static void checkId(String id) {
@@ -37,6 +40,14 @@ public final class Limits {
           "the %s '%s' has %d bytes, and the limit is %d"
               .formatted(
                   what, Ascii.truncate(name, 40, "..."), Utf8.encodedLength(name), NAME_BYTES_MAX));
+    }
+  }
+
+  public static void checkTransaction(int edits, long encodedBytes) {
+    if (edits > TRANSACTION_EDITS_MAX) {
+      throw INVALID_ARGUMENT.because("a transaction may hold 100,000 edits; split this one");
+    } else if (encodedBytes > TRANSACTION_BYTES_MAX + (long) edits * FRAMING_BYTES_PER_EDIT) {
+      throw INVALID_ARGUMENT.because("a transaction may hold 64 MiB of edits; split this one");
     }
   }
 

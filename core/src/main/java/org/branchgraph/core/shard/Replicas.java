@@ -41,6 +41,12 @@ public final class Replicas {
   private void serve() {
     rpc.serve(ShardCalls.READ, (shard, request) -> new ReplicaReads(get(shard)).read(request));
     rpc.serve(ShardCalls.STATUS, (shard, request) -> status(shard, request.getLayer()));
+    rpc.serve(
+        ShardCalls.LEADER_STATUS,
+        (shard, request) -> {
+          get(shard).requireLeader();
+          return status(shard, request.getLayer());
+        });
     rpc.serve(ShardCalls.REFUSE, (shard, refusal) -> get(shard).requireLeader().refuse(refusal));
     rpc.serve(
         ShardCalls.COMMIT,

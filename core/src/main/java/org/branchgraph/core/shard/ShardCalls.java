@@ -25,6 +25,10 @@ public final class ShardCalls {
   public static final Method<StatusRequest, ReplicaStatus> STATUS =
       new Method<>("shard.status", StatusRequest.parser(), ReplicaStatus.parser());
 
+  /** As {@link #STATUS}, but only the leader answers. */
+  public static final Method<StatusRequest, ReplicaStatus> LEADER_STATUS =
+      new Method<>("shard.leader-status", StatusRequest.parser(), ReplicaStatus.parser());
+
   /** Answers once the change is applied. */
   public static final Method<Upkeep, ReplicaStatus> UPKEEP =
       new Method<>("shard.upkeep", Upkeep.parser(), ReplicaStatus.parser());

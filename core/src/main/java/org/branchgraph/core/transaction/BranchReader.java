@@ -1,0 +1,31 @@
+package org.branchgraph.core.transaction;
+
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ReadRequest;
+import org.branchgraph.core.view.InheritedRead;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/** The layers of a branch that can be written, for transactions that choose their own stamp. */
+record BranchReader(Gateway gateway, Branch branch) {
+  ReadRequest.Builder own(long stamp, List<Span> spans, int limit, boolean content) {
+    return new Layer(branch.getId(), stamp, 0, false).request(spans, limit, content);
+  }
+
+  InheritedRead inherited(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    View view = View.of(gateway.catalog().view(), branch, Long.MAX_VALUE);
+    return gateway.reader().inherited(view.inherited(), spans, limit, content, deadline);
+  }
+
+  List<Shard> shards() {
+    return gateway.catalog().view().shardsOf(branch.getId());
+  }
+
+  boolean isWide() {
+    return shards().size() > 1;
+  }
+}

@@ -1,0 +1,182 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.Committed;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entities;
+import org.branchgraph.api.IdPage;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Traverse;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Deadline;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests of one client's transaction, within that client's rights and limits. */
+final class ClientTransaction {
+  private static final int TRAVERSALS_MAX = 1000;
+
+  final long beganNanos;
+
+  private final Gateway gateway;
+  private final Caller caller;
+  private @Nullable Transaction transaction;
+  private @Nullable GraphReader reader;
+  private final Map<Long, Traversal> traversals = new HashMap<>();
+  private long lastTraversal;
+  private int edits;
+  private long bytes;
+  private boolean busy;
+  private boolean over;
+
+  ClientTransaction(Gateway gateway, Caller caller) {
+    this.gateway = gateway;
+    this.caller = caller;
+    beganNanos = gateway.lane().nanos();
+    gateway.admission.beginTransaction();
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /** A request in flight runs to its end first. */
+  void end() {
+    if (!over) {
+      over = true;
+      releaseIfIdle();
+    }
+  }
+
+  void serve(Request request, Deadline deadline, Reply.Builder reply) {
+    if (busy) {
+      throw INVALID_ARGUMENT.because("a transaction takes one request at a time");
+    }
+    busy = true;
+    try {
+      Transaction open = transaction == null ? begin(request, deadline) : transaction;
+      open.setDeadline(deadline);
+      buffer(open, request);
+      over |= operate(open, request, reply);
+      reply.setSnapshot(open.snapshot());
+    } catch (RuntimeException failure) {
+      over = true;
+      throw failure;
+    } finally {
+      busy = false;
+      releaseIfIdle();
+    }
+  }
+
+  private void releaseIfIdle() {
+    if (over && !busy) {
+      gateway.admission.endTransaction(bytes);
+      if (transaction != null) {
+        gateway.transactions().end(transaction);
+      }
+    }
+  }
+
+  private Transaction begin(Request request, Deadline deadline) {
+    caller.require(Caller.Role.READER);
+    boolean reads =
+        (request.getLast() && request.getEditsCount() == 0)
+            || !caller.role().includes(Caller.Role.WRITER);
+    Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
+    transaction = gateway.transactions().begin(request.getBegin(), kind, deadline);
+    return transaction;
+  }
+
+  private void buffer(Transaction open, Request request) {
+    if (request.getEditsCount() == 0 && !(request.hasCommit() && edits > 0)) {
+      return;
+    }
+    caller.requireWriterOf(gateway.views().branch(open.branch().getId(), open.deadline()));
+    long added = 0;
+    for (Edit edit : request.getEditsList()) {
+      Limits.check(edit);
+      added += edit.getSerializedSize();
+      open.edit(edit);
+    }
+    edits += request.getEditsCount();
+    Limits.checkTransaction(edits, bytes + added);
+    gateway.admission.buffer(added);
+    bytes += added;
+  }
+
+  /** Returns whether that ended the transaction. */
+  private boolean operate(Transaction open, Request request, Reply.Builder reply) {
+    boolean complete = true;
+    switch (request.getOperationCase()) {
+      case GET -> {
+        Entities entities = reader(open).get(request.getGet());
+        reply.setEntities(entities);
+        complete = isComplete(entities, request.getGet().getIdsCount());
+      }
+      case SCAN -> {
+        reply.setEntities(reader(open).scan(request.getScan()));
+        complete = reply.getEntities().getCursor().isEmpty();
+      }
+      case LINKS -> {
+        reply.setLinks(reader(open).links(request.getLinks()));
+        complete = reply.getLinks().getCursor().isEmpty();
+      }
+      case TRAVERSE -> {
+        reply.setIds(traverse(open, request.getTraverse()));
+        complete = reply.getIds().getCursor() == 0;
+      }
+      case COMMIT -> {
+        reply.setCommitted(commit(open, request.getCommit().getId()));
+        return true;
+      }
+      case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}
+    }
+    return request.getLast() && complete && edits == 0;
+  }
+
+  private static boolean isComplete(Entities entities, int asked) {
+    for (int i = 0; i < entities.getFoundCount(); i++) {
+      if (!entities.getFound(i).getLinks().getCursor().isEmpty()) {
+        return false;
+      }
+    }
+    return entities.getFoundCount() == asked;
+  }
+
+  private Committed commit(Transaction open, CommitId id) {
+    if (edits > 0) {
+      gateway.views().requirePast(id.getSent());
+    }
+    return Committed.newBuilder().setStamp(open.commit(id)).build();
+  }
+
+  private IdPage traverse(Transaction open, Traverse query) {
+    long cursor = query.getCursor() == 0 ? ++lastTraversal : query.getCursor();
+    Traversal traversal =
+        query.getCursor() == 0 ? new Traversal(reader(open), query) : traversals.remove(cursor);
+    if (traversal == null) {
+      throw INVALID_ARGUMENT.because("the cursor belongs to no traversal of this transaction");
+    }
+    IdPage.Builder page = traversal.next(open.deadline());
+    if (traversal.isDone()) {
+      return page.build();
+    } else if (traversals.size() >= TRAVERSALS_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "a transaction may have " + TRAVERSALS_MAX + " unfinished traversals; give them a limit");
+    }
+    traversals.put(cursor, traversal);
+    return page.setCursor(cursor).build();
+  }
+
+  private GraphReader reader(Transaction open) {
+    if (reader == null) {
+      reader = new GraphReader(gateway, open);
+    }
+    return reader;
+  }
+}

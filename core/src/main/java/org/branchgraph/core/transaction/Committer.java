@@ -1,0 +1,120 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INTERNAL;
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Stamped;
+
+/**
+ * Drives one commit to its end. No request is ever sent twice: an attempt with no answer is settled
+ * first, and only one that certainly failed is followed by another. So any failure but {@code
+ * OUTCOME_UNKNOWN} means that nothing was committed.
+ */
+final class Committer {
+  private final Gateway gateway;
+  private final Router router;
+  private final Deadline deadline;
+  private int attempts;
+  private int unanswered;
+
+  Committer(Gateway gateway, Deadline deadline) {
+    this.gateway = gateway;
+    this.deadline = deadline;
+    router = gateway.router();
+  }
+
+  long commit(CommitRequest.Builder whole) {
+    for (int tries = 0; ; tries++) {
+      try {
+        return router.routed(
+            deadline,
+            map -> attempt(Participants.split(map, whole.setAttempt(++attempts).build())));
+      } catch (Failure failure) {
+        if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
+          throw failure;
+        }
+        deadline.backOff(tries, failure);
+      }
+    }
+  }
+
+  private long attempt(Map<Integer, CommitRequest> parts) {
+    List<Integer> shards = List.copyOf(parts.keySet());
+    // Send nothing until every shard has a leader, so that a minority's refusal is certain.
+    List<String> leaders = new ArrayList<>(shards.size());
+    if (shards.size() > 1) {
+      shards.forEach(router::lastLeaderOf);
+    }
+    shards.forEach(shard -> leaders.add(router.leaderOf(shard, deadline)));
+    if (deadline.passed()) {
+      throw UNAVAILABLE.because("the commit could not be sent in time; try again");
+    }
+    List<Promise<Stamped>> replies = new ArrayList<>(shards.size());
+    for (CommitRequest part : parts.values()) {
+      int index = replies.size();
+      Deadline patience = router.oneTry(deadline, unanswered, part);
+      replies.add(
+          router.send(leaders.get(index), shards.get(index), ShardCalls.COMMIT, part, patience));
+    }
+    CommitRequest any = parts.values().iterator().next();
+    return conclude(new Attempt(any.getId(), any.getAttempt()), shards, replies);
+  }
+
+  private long conclude(Attempt attempt, List<Integer> shards, List<Promise<Stamped>> replies) {
+    long stamp = 0;
+    Failure refusal = null;
+    List<Integer> involved = new ArrayList<>(shards.size());
+    boolean unknown = false;
+    for (int i = 0; i < replies.size(); i++) {
+      Failure failure = replies.get(i).settle();
+      if (failure == null) {
+        stamp = Math.max(stamp, replies.get(i).await().getStamp());
+      } else if (failure.kind() == NO_REPLY || failure.kind() == INTERNAL) {
+        unknown = true;
+      } else {
+        refusal = refusal == null || refusal.isTransient() ? failure : refusal;
+        continue;
+      }
+      involved.add(shards.get(i));
+    }
+    if (refusal != null) {
+      gateway.outcomes.announce(attempt.decided(0), involved);
+      throw refusal;
+    } else if (unknown) {
+      return settle(attempt, shards);
+    } else if (shards.size() > 1) {
+      gateway.outcomes.announce(attempt.decided(stamp), shards);
+    }
+    return stamp;
+  }
+
+  private long settle(Attempt attempt, List<Integer> shards) {
+    unanswered++;
+    long stamp;
+    try {
+      stamp = gateway.outcomes.settle(attempt, shards, attempt.id().getSent(), deadline);
+    } catch (Failure failure) {
+      throw OUTCOME_UNKNOWN.because(
+          "the commit was sent, but its fate is not known yet (%s); resolve it to find out"
+              .formatted(failure.getMessage()));
+    }
+    if (stamp == 0) {
+      throw WRONG_REPLICA.because("the commit was lost with its shard's leader; try again");
+    }
+    return stamp;
+  }
+}

@@ -1,0 +1,28 @@
+package org.branchgraph.core.transaction;
+
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.view.View;
+
+/** The past of a branch, or a mirror. */
+record FixedSnapshot(Gateway gateway, Branch branch, View view) implements Snapshot {
+  @Override
+  public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    List<Page> pages = gateway.reader().read(view, spans, limit, content, deadline);
+    gateway.views().requireStillKept(branch, view);
+    return pages;
+  }
+
+  @Override
+  public long stamp() {
+    return view.stamp();
+  }
+
+  @Override
+  public long oldestStamp() {
+    return view.stamp();
+  }
+}

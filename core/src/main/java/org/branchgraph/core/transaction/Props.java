@@ -1,0 +1,68 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Value;
+
+/** Works out which props to set, for edits that depend on the present values. */
+final class Props {
+  private static final Value ZERO = Value.newBuilder().setInteger(0).build();
+
+  private Props() {}
+
+  /** Those wanted that differ from the present ones. */
+  static Collection<Prop> changes(List<Prop> present, List<Prop> wanted) {
+    Map<String, Value> values = byName(present);
+    Map<String, Prop> last = new LinkedHashMap<>();
+    wanted.forEach(prop -> last.put(prop.getName(), prop));
+    last.values()
+        .removeIf(
+            prop ->
+                prop.getValue()
+                    .equals(values.getOrDefault(prop.getName(), Value.getDefaultInstance())));
+    return last.values();
+  }
+
+  static List<Prop> sums(String id, List<Prop> present, List<Prop> amounts) {
+    Map<String, Value> values = byName(present);
+    return amounts.stream()
+        .map(
+            amount -> {
+              Value sum = sum(id, amount, values.getOrDefault(amount.getName(), ZERO));
+              values.put(amount.getName(), sum);
+              return amount.toBuilder().setValue(sum).build();
+            })
+        .toList();
+  }
+
+  private static Value sum(String id, Prop amount, Value value) {
+    String subject = "prop '" + amount.getName() + "' of '" + id + "'";
+    if (!value.hasInteger() && !value.hasReal()) {
+      throw INVALID_ARGUMENT.because(subject + " is no number, so nothing can be added to it");
+    } else if (value.hasReal() || amount.getValue().hasReal()) {
+      return Value.newBuilder().setReal(asReal(value) + asReal(amount.getValue())).build();
+    }
+    try {
+      long sum = Math.addExact(value.getInteger(), amount.getValue().getInteger());
+      return Value.newBuilder().setInteger(sum).build();
+    } catch (ArithmeticException overflow) {
+      throw INVALID_ARGUMENT.because(subject + " would not fit in 64 bits");
+    }
+  }
+
+  private static double asReal(Value number) {
+    return number.hasReal() ? number.getReal() : (double) number.getInteger();
+  }
+
+  private static Map<String, Value> byName(List<Prop> props) {
+    Map<String, Value> values = new HashMap<>();
+    props.forEach(prop -> values.put(prop.getName(), prop.getValue()));
+    return values;
+  }
+}

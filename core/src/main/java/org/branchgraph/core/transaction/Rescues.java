@@ -1,0 +1,111 @@
+package org.branchgraph.core.transaction;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.ReadRequest;
+
+/**
+ * Keeps the collector from taking what a transaction reads. Before a condemned entity is shown, a
+ * pardon is committed, which the sweep either sees or conflicts with. If the sweep came first, the
+ * entity is gone for this transaction too, along with all that linked to it.
+ */
+final class Rescues {
+  private static final long PATIENCE_MILLIS = 3000;
+
+  private final Gateway gateway;
+  private final Transaction transaction;
+  private final Set<String> pardoned = new HashSet<>();
+  private final Set<String> swept = new HashSet<>();
+
+  Rescues(Gateway gateway, Transaction transaction) {
+    this.gateway = gateway;
+    this.transaction = transaction;
+  }
+
+  boolean isSwept(String id) {
+    return !swept.isEmpty() && swept.contains(id);
+  }
+
+  /** Whether the link with this key went with its source. */
+  boolean isSwept(ByteString link) {
+    return !swept.isEmpty() && swept.contains(Keys.link(link).getSource());
+  }
+
+  /** Rescues each entity whose flag is among these records. */
+  void rescue(Collection<Page> pages) {
+    if (!transaction.holdsWhatItReads()) {
+      return;
+    }
+    List<String> flagged =
+        pages.stream()
+            .flatMap(page -> page.getVersionsList().stream())
+            .filter(Rescues::isFlag)
+            .map(flag -> Keys.entity(flag.getKey()))
+            .filter(pardoned::add)
+            .toList();
+    if (flagged.isEmpty()) {
+      return;
+    }
+    Deadline deadline = transaction.deadline();
+    try {
+      pardon(flagged, deadline.within(Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2)));
+    } catch (Failure failure) {
+      if (!failure.isTransient() && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
+        throw failure;
+      }
+      // Reads stay available without a majority, at the price of writing.
+      transaction.loseHolds();
+    }
+  }
+
+  private static boolean isFlag(Version version) {
+    return Keys.part(version.getKey()) == Part.CONDEMNED
+        && version.getValue().equals(Condemned.FLAGGED);
+  }
+
+  private void pardon(List<String> ids, Deadline deadline) {
+    int layer = transaction.branch().getId();
+    long stamp =
+        gateway
+            .transactions()
+            .run(
+                layer,
+                false,
+                deadline,
+                pardons -> {
+                  ids.forEach(id -> pardons.write(Records.of(Keys.pardon(id), Condemned.FLAGGED)));
+                  return pardons.commit();
+                });
+    ReadRequest.Builder later =
+        ReadRequest.newBuilder()
+            .setLayer(layer)
+            .setStamp(stamp)
+            .setSince(transaction.snapshot())
+            .setHistory(true);
+    RecordSource flags =
+        spans ->
+            gateway
+                .reader()
+                .readLayer(later.clone().addAllSpans(spans).build(), deadline)
+                .getPagesList();
+    List<Span> spans = ids.stream().map(id -> Spans.of(Keys.condemned(id))).toList();
+    for (Page page : flags.readAll(spans, Part.OUT)) {
+      page.getVersionsList().stream()
+          .filter(version -> version.getValue().equals(Condemned.SWEPT))
+          .forEach(version -> swept.add(Keys.entity(version.getKey())));
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.branchgraph.api.Committed;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Requests;
+import org.branchgraph.api.Resolve;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+
+/**
+ * One client's stream. Each request gets a fiber, and replies that are ready together go together.
+ */
+public final class Session {
+  private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(60);
+  private static final long TRANSACTION_NANOS_MAX = TimeUnit.HOURS.toNanos(24);
+  private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Caller caller;
+  private final Consumer<Replies> client;
+  private final Long2ObjectMap<ClientTransaction> open = new Long2ObjectOpenHashMap<>();
+  private Replies.Builder outgoing = Replies.newBuilder();
+  private int outgoingBytes;
+  private boolean flushDue;
+  private long heardNanos;
+  private boolean closed;
+
+  Session(Gateway gateway, Caller caller, Consumer<Replies> client) {
+    this.gateway = gateway;
+    this.caller = caller;
+    this.client = client;
+    lane = gateway.lane();
+    heardNanos = lane.nanos();
+  }
+
+  public void receive(Requests requests) {
+    if (closed) {
+      return;
+    }
+    heardNanos = lane.nanos();
+    if (requests.getRequestsCount() == 0) {
+      greet();
+    }
+    for (Request request : requests.getRequestsList()) {
+      if (request.hasRollback()) {
+        ClientTransaction abandoned = open.remove(request.getTransaction());
+        if (abandoned != null) {
+          abandoned.end();
+        }
+      } else {
+        start(request);
+      }
+    }
+  }
+
+  /** Rolls back what is open. Commits under way go on. */
+  public void close() {
+    closed = true;
+    gateway.sessions.remove(this);
+    open.values().forEach(ClientTransaction::end);
+    open.clear();
+  }
+
+  private void start(Request request) {
+    gateway.admission.beginRequest();
+    lane.spawn(() -> serve(request))
+        .onDone(
+            done -> {
+              gateway.admission.endRequest();
+              Failure failure = done.failure();
+              Reply.Builder reply =
+                  failure == null
+                      ? done.await()
+                      : Reply.newBuilder().setProblem(failure.toProblem());
+              send(reply.setId(request.getId()).build());
+            });
+  }
+
+  private Reply.Builder serve(Request request) {
+    long millis = Integer.toUnsignedLong(request.getTimeoutMillis());
+    Deadline deadline = lane.deadline(millis == 0 ? DEFAULT_TIMEOUT_MILLIS : millis);
+    Reply.Builder reply = Reply.newBuilder();
+    if (request.hasResolve()) {
+      return reply.setCommitted(resolve(request.getResolve(), deadline));
+    }
+    ClientTransaction transaction = transactionOf(request);
+    try {
+      transaction.serve(request, deadline, reply);
+    } finally {
+      if (transaction.isOver()) {
+        open.remove(request.getTransaction(), transaction);
+      }
+    }
+    return request.hasBegin()
+        ? reply.setBetterNode(betterNode(request.getBegin().getBranch()))
+        : reply;
+  }
+
+  private ClientTransaction transactionOf(Request request) {
+    ClientTransaction transaction = open.get(request.getTransaction());
+    if (!request.hasBegin()) {
+      if (transaction == null) {
+        throw EXPIRED.because("the transaction has ended or outlived its lease; run it again");
+      }
+      return transaction;
+    } else if (transaction != null) {
+      throw INVALID_ARGUMENT.because(
+          "transaction " + request.getTransaction() + " is open already");
+    }
+    ClientTransaction begun = new ClientTransaction(gateway, caller);
+    open.put(request.getTransaction(), begun);
+    return begun;
+  }
+
+  private Committed resolve(Resolve resolve, Deadline deadline) {
+    caller.require(Caller.Role.WRITER);
+    Limits.checkId(resolve.getAnchor());
+    gateway.views().requirePast(resolve.getId().getSent());
+    int layer = resolve.getBranch();
+    if (gateway.catalog().view().branch(layer) == null
+        && gateway.catalog().refresh(deadline).branch(layer) == null) {
+      throw EXPIRED.because("the commit's branch has been deleted, and its records are gone");
+    }
+    long anchor = Keys.position(layer, Keys.header(resolve.getAnchor()));
+    long stamp = gateway.outcomes.resolve(resolve.getId(), anchor, deadline);
+    return Committed.newBuilder().setStamp(stamp).build();
+  }
+
+  /** A branch on one shard is served fastest by the node that leads it. */
+  private String betterNode(int branch) {
+    CatalogView map = gateway.catalog().view();
+    List<Shard> shards = map.shardsOf(branch);
+    String leader =
+        shards.size() == 1 ? gateway.router().lastLeaderOf(shards.getFirst().getId()) : null;
+    String address =
+        leader == null || leader.equals(gateway.rpc().self()) ? null : map.clientAddress(leader);
+    return address == null ? "" : address;
+  }
+
+  void checkLeases() {
+    long now = lane.nanos();
+    for (long id : open.keySet().toLongArray()) {
+      if (now - heardNanos > SILENCE_NANOS_MAX
+          || now - open.get(id).beganNanos > TRANSACTION_NANOS_MAX) {
+        open.remove(id).end();
+      }
+    }
+  }
+
+  boolean isIdle() {
+    return open.isEmpty();
+  }
+
+  /** Sends a batch soon, even if it is empty. */
+  void greet() {
+    if (!flushDue) {
+      flushDue = true;
+      lane.execute(
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
+  }
+
+  private void send(Reply reply) {
+    outgoing.addReplies(reply);
+    outgoingBytes += reply.getSerializedSize();
+    if (outgoingBytes >= BATCH_BYTES) {
+      flush();
+    } else {
+      greet();
+    }
+  }
+
+  private void flush() {
+    Replies batch =
+        outgoing.setNow(gateway.clock().now()).setDraining(gateway.isDraining()).build();
+    outgoing = Replies.newBuilder();
+    outgoingBytes = 0;
+    if (!closed) {
+      client.accept(batch);
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.Edit;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.Check;
+import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/** One open transaction, at the level of records: a snapshot, and the edits buffered over it. */
+public final class Transaction {
+  /** Whose it is. */
+  enum Kind {
+    /** A user's, which may write, so the collector must leave it what it reads. */
+    WRITER,
+    READER,
+    SYSTEM
+  }
+
+  private final Gateway gateway;
+  private final BranchReader layers;
+  private final Begin begin;
+  private final Kind kind;
+  private final Claim claim;
+  private final Snapshot snapshot;
+  private final List<Plan.Step> steps = new ArrayList<>(2);
+
+  /** The first steps as they look on the snapshot, so that reads see them. */
+  private @Nullable Plan preview;
+
+  private int previewed;
+  private boolean holdsLost;
+  private long committedAt;
+  private Deadline deadline;
+
+  Transaction(Gateway gateway, Branch branch, Begin begin, Kind kind, Deadline deadline) {
+    this.gateway = gateway;
+    this.begin = begin;
+    this.kind = kind;
+    this.deadline = deadline;
+    layers = new BranchReader(gateway, branch);
+    claim =
+        Claim.newBuilder()
+            .setAge(gateway.clock().now())
+            .setOwner(gateway.lane().random().nextLong())
+            .setRetries(begin.getRetries() < 0 ? Integer.MAX_VALUE : begin.getRetries())
+            .build();
+    snapshot = openSnapshot(branch);
+  }
+
+  private Snapshot openSnapshot(Branch branch) {
+    if (begin.getAt() != 0) {
+      View view = gateway.views().at(branch, begin.getAt(), deadline);
+      return new FixedSnapshot(gateway, branch, view);
+    } else if (branch.getMirror()) {
+      return new FixedSnapshot(gateway, branch, mirrorView(branch));
+    } else if (begin.getAfter() != 0) {
+      gateway.views().requirePast(begin.getAfter());
+    }
+    return begin.getStrong()
+        ? new StrongSnapshot(layers, claim, after(), kind == Kind.SYSTEM)
+        : new WeakSnapshot(layers, begin);
+  }
+
+  private View mirrorView(Branch mirror) {
+    View view = begin.getStrong() ? null : gateway.views().published(mirror);
+    if (view == null || view.stamp() < begin.getAfter()) {
+      view = gateway.views().latest(mirror, deadline);
+    }
+    if (view.stamp() < begin.getAfter()) {
+      throw UNAVAILABLE.because("no sync has brought the mirror up to stamp " + begin.getAfter());
+    }
+    return view;
+  }
+
+  public Branch branch() {
+    return layers.branch();
+  }
+
+  /** The stamp that it reads at so far; 0 before the first read. */
+  public long snapshot() {
+    return snapshot.stamp();
+  }
+
+  /** One page of live records for each span, with this transaction's own writes. */
+  public List<Page> read(List<Span> spans, int limit, boolean content) {
+    if (previewed < steps.size()) {
+      if (preview == null) {
+        preview = new Plan(wanted -> snapshot.read(wanted, 0, false, deadline), false);
+      }
+      preview.add(steps.subList(previewed, steps.size()));
+      previewed = steps.size();
+    }
+    List<Page> pages = spans.isEmpty() ? List.of() : snapshot.read(spans, limit, content, deadline);
+    if (preview == null) {
+      return pages;
+    }
+    List<Page> edited = new ArrayList<>(pages.size());
+    for (Page page : pages) {
+      edited.add(preview.over(spans.get(edited.size()), page));
+    }
+    return edited;
+  }
+
+  public void edit(Edit edit) {
+    add(new Plan.UserEdit(edit));
+  }
+
+  /** Writes a record or tombstone as it is. */
+  public void write(Version version) {
+    add(new Plan.RawWrite(version));
+  }
+
+  public void requireExists(String id) {
+    add(new Plan.Requirement(id));
+  }
+
+  private void add(Plan.Step step) {
+    if (snapshot instanceof FixedSnapshot) {
+      throw INVALID_ARGUMENT.because(
+          branch().getMirror()
+              ? "'" + branch().getName() + "' is a read-only mirror; fork it, and edit the fork"
+              : "a transaction at a stamp is read-only; fork at that stamp, and edit the fork");
+    }
+    steps.add(step);
+  }
+
+  /** Returns the commit's stamp, or the snapshot's if nothing was written. */
+  public long commit() {
+    if (committedAt == 0) {
+      committedAt = commit(gateway.transactions().nextCommitId());
+    }
+    return committedAt;
+  }
+
+  long commit(CommitId id) {
+    if (steps.isEmpty()) {
+      return fixSnapshot();
+    } else if (!holdsWhatItReads() && kind != Kind.SYSTEM) {
+      throw UNAVAILABLE.because(
+          "this transaction read while its node was cut off, so it cannot write; run it again");
+    }
+    Committer committer = new Committer(gateway, deadline);
+    for (int retries = 0; ; retries++) {
+      // What the edits depend on is read afresh, so that it is never the user's conflict.
+      Claim queued = claim.toBuilder().setRetries(retries).build();
+      StrongSnapshot basis = new StrongSnapshot(layers, queued, after(), false);
+      try {
+        Plan plan = new Plan(spans -> basis.read(spans, 0, false, deadline), true);
+        plan.add(steps);
+        return plan.writes().isEmpty() && plan.expected().isEmpty()
+            ? basis.stamp()
+            : committer.commit(request(id, plan, basis));
+      } catch (Failure failure) {
+        if (failure.kind() != CONFLICT || basis.stamp() == 0) {
+          throw failure;
+        } else if (snapshot instanceof StrongSnapshot strong) {
+          strong.requireUnchangedUntil(Math.max(basis.stamp(), gateway.clock().now()), deadline);
+        }
+        if (deadline.passed()) {
+          throw UNAVAILABLE.because("other commits kept changing these entities; try again");
+        }
+      }
+    }
+  }
+
+  private CommitRequest.Builder request(CommitId id, Plan plan, StrongSnapshot basis) {
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setLayer(branch().getId())
+            .setId(id)
+            .setAfter(Math.max(after(), Math.max(snapshot.stamp(), basis.stamp())))
+            .setClaim(claim)
+            .addAllWrites(plan.writes());
+    if (basis.stamp() != 0) {
+      request.addReads(basis.reads());
+    }
+    if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {
+      request.addReads(strong.reads());
+    }
+    List<Span> headers = new ArrayList<>(plan.expected().size());
+    plan.expected().keySet().forEach(each -> headers.add(Spans.of(Keys.header(each))));
+    RecordSource inherited = spans -> layers.inherited(spans, 0, false, deadline).await();
+    Iterator<Boolean> expected = plan.expected().values().iterator();
+    for (Page page : inherited.readAll(headers, Part.PROP)) {
+      request.addChecks(
+          Check.newBuilder()
+              .setKey(headers.get(request.getChecksCount()).getFrom())
+              .setExists(expected.next())
+              .setInherited(page.getVersionsCount() > 0));
+    }
+    return request;
+  }
+
+  /** A fork must stamp above the point that it was forked at, or it would not hide its parent. */
+  private long after() {
+    return Math.max(branch().getForkedAt(), Math.max(begin.getAfter(), begin.getOwnLast()));
+  }
+
+  /** Reads without moving the snapshot, or counting at the commit. */
+  List<Page> readAtSnapshot(List<Span> spans) {
+    return snapshot instanceof StrongSnapshot
+        ? gateway
+            .reader()
+            .read(
+                View.of(gateway.catalog().view(), branch(), snapshot()), spans, 0, false, deadline)
+        : snapshot.read(spans, 0, false, deadline);
+  }
+
+  long fixSnapshot() {
+    if (snapshot.stamp() == 0) {
+      snapshot.read(List.of(Spans.of(Keys.header(Keys.ROOT))), 0, false, deadline);
+    }
+    return snapshot.stamp();
+  }
+
+  Deadline deadline() {
+    return deadline;
+  }
+
+  void setDeadline(Deadline next) {
+    deadline = next;
+  }
+
+  long oldestStamp() {
+    return snapshot.oldestStamp();
+  }
+
+  boolean holdsWhatItReads() {
+    return kind == Kind.WRITER
+        && !holdsLost
+        && !snapshot.isBehindFence()
+        && !(snapshot instanceof FixedSnapshot);
+  }
+
+  void loseHolds() {
+    holdsLost = true;
+  }
+}

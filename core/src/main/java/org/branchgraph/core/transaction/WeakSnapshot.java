@@ -1,0 +1,124 @@
+package org.branchgraph.core.transaction;
+
+import java.util.List;
+import org.branchgraph.api.Begin;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Freshness;
+import org.branchgraph.core.shard.ReadReply;
+import org.branchgraph.core.shard.ReadRequest;
+import org.branchgraph.core.view.InheritedRead;
+import org.branchgraph.core.view.View;
+
+/**
+ * A recent stamp that a nearby replica can serve. If no replica within reach can, it drops back to
+ * one that they can, provided that nothing newer was read.
+ */
+final class WeakSnapshot implements Snapshot {
+  /** An idle shard closes a stamp every second, and what it has closed is all that there is. */
+  private static final long LAG_ON_ONE_SHARD = 1500 * Stamps.MILLISECOND;
+
+  /** An idle shard's old stamp would hide what busier ones have committed since. */
+  private static final long LAG_ON_MANY_SHARDS = 50 * Stamps.MILLISECOND;
+
+  /** Long enough for a failover, after which the client's own commits can be read again. */
+  private static final long PATIENCE_MILLIS = 3000;
+
+  private final BranchReader layers;
+  private final Gateway gateway;
+  private final long ownLast;
+  private long stamp;
+  private long oldest = Long.MAX_VALUE;
+
+  /** The snapshot cannot drop below what was demanded, or what was seen. */
+  private long lowest;
+
+  private boolean behindFence;
+
+  WeakSnapshot(BranchReader layers, Begin begin) {
+    this.layers = layers;
+    gateway = layers.gateway();
+    ownLast = begin.getOwnLast();
+    lowest = Math.max(begin.getAfter(), layers.branch().getForkedAt());
+  }
+
+  @Override
+  public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
+    ReadRequest.Builder request = layers.own(stamp, spans, limit, content);
+    ReadReply reply = null;
+    for (int tries = 0; reply == null; tries++) {
+      long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
+      try {
+        reply = readOwn(request, deadline.within(patience));
+      } catch (Failure failure) {
+        if (!failure.isTransient()) {
+          throw failure;
+        } else if (!dropBack(spans, deadline)) {
+          deadline.backOff(tries + Byte.SIZE, failure);
+        }
+      }
+    }
+    for (Page page : reply.getPagesList()) {
+      for (Version version : page.getVersionsList()) {
+        lowest = Math.max(lowest, version.getStamp());
+      }
+    }
+    return inherited.under(reply.getPagesList());
+  }
+
+  private ReadReply readOwn(ReadRequest.Builder request, Deadline deadline) {
+    if (stamp == 0) {
+      oldest = freshEnough();
+      request.setFreshness(Freshness.RECENT).setStamp(oldest);
+      ReadReply reply = gateway.reader().readLayerIfReachable(request.build(), deadline);
+      stamp = reply.getStamp();
+      oldest = stamp;
+      if (reply.getValidUntil() >= stamp) {
+        return reply;
+      }
+    }
+    View view = View.of(gateway.catalog().view(), layers.branch(), stamp);
+    ReadRequest exact =
+        view.top()
+            .request(request.getSpansList(), request.getLimit(), request.getContent())
+            .build();
+    return gateway.reader().readLayerIfReachable(exact, deadline);
+  }
+
+  private long freshEnough() {
+    long recent = gateway.clock().now() - (layers.isWide() ? LAG_ON_MANY_SHARDS : LAG_ON_ONE_SHARD);
+    return Math.max(Math.max(recent, lowest), Math.max(ownLast, gateway.transactions().floor()));
+  }
+
+  private boolean dropBack(List<Span> spans, Deadline deadline) {
+    long served = gateway.fallbacks.stampFor(layers.branch().getId(), spans, deadline);
+    long fallback = Math.max(served, layers.branch().getForkedAt());
+    if (served == 0 || fallback < lowest || (stamp != 0 && fallback >= stamp)) {
+      return false;
+    }
+    stamp = fallback;
+    oldest = fallback;
+    behindFence |= fallback < gateway.transactions().floor();
+    return true;
+  }
+
+  @Override
+  public long stamp() {
+    return stamp;
+  }
+
+  @Override
+  public long oldestStamp() {
+    return oldest;
+  }
+
+  @Override
+  public boolean isBehindFence() {
+    return behindFence;
+  }
+}

@@ -1,0 +1,134 @@
+package org.branchgraph.core.view;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Router;
+import org.jspecify.annotations.Nullable;
+
+/** Finds branches, and the views of them that callers ask for. */
+public final class Views {
+  /** A new leader's stamps run up to half of this ahead of the clock. */
+  private static final long FUTURE_MAX = 3 * Stamps.SECOND;
+
+  private static final long NAME_REFRESH_MILLIS = 1000;
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Barriers barriers;
+
+  public Views(Router router, Catalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+    barriers = new Barriers(router, catalog, clock);
+  }
+
+  /** The live branch with this id. Asks the catalog only if this node's copy has none. */
+  public Branch branch(int id, Deadline deadline) {
+    Branch branch = catalog.view().branch(id);
+    if (branch == null || branch.getDeletedAt() != 0) {
+      branch = catalog.refresh(deadline).branch(id);
+    }
+    if (branch == null || branch.getDeletedAt() != 0) {
+      String name = branch == null ? "the branch" : "branch '" + branch.getName() + "'";
+      throw NOT_FOUND.because(name + " has been deleted");
+    }
+    return branch;
+  }
+
+  /** The live branch with this name; from this node's copy if the catalog is out of reach. */
+  public Branch branch(String name, Deadline deadline) {
+    Branch branch = lookUp(view -> view.branchNamed(name), deadline);
+    if (branch == null) {
+      throw NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
+    }
+    return branch;
+  }
+
+  private @Nullable Branch lookUp(Function<CatalogView, @Nullable Branch> find, Deadline deadline) {
+    if (find.apply(catalog.view()) == null) {
+      return find.apply(catalog.refresh(deadline));
+    }
+    try {
+      long patience = Math.min(NAME_REFRESH_MILLIS, deadline.millisLeft() / 2);
+      return find.apply(catalog.refresh(deadline.within(patience)));
+    } catch (Failure unreachable) {
+      return find.apply(catalog.view());
+    }
+  }
+
+  /** Holds every commit acknowledged before this call, and no commit can join it later. */
+  public View latest(Branch branch, Deadline deadline) {
+    if (branch.getMirror()) {
+      catalog.refresh(deadline);
+      return published(branch(branch.getId(), deadline));
+    }
+    return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
+  }
+
+  /** A mirror at the newest stamp that the given row has. */
+  public View published(Branch mirror) {
+    if (mirror.getPublishedCount() == 0) {
+      throw NOT_FOUND.because("the first sync of '" + mirror.getName() + "' has not finished");
+    }
+    return View.of(catalog.view(), mirror, mirror.getPublishedList().getLast().getStamp());
+  }
+
+  /** The branch at a stamp that a user gave. */
+  public View at(Branch branch, long stamp, Deadline deadline) {
+    if (branch.getMirror()) {
+      boolean known = branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp);
+      if (!known) {
+        catalog.refresh(deadline);
+      }
+      return View.of(catalog.view(), branch(branch.getId(), deadline), stamp);
+    }
+    requirePast(stamp);
+    boolean pinned = stamp == branch.getForkedAt() || isPinned(catalog.view(), branch, stamp);
+    if (!pinned && stamp < clock.now() - catalog.view().retention()) {
+      pinned = isPinned(catalog.refresh(deadline), branch, stamp);
+      if (!pinned) {
+        throw EXPIRED.because(
+            "stamp " + stamp + " is past retention; a tag keeps a stamp for longer");
+      }
+    }
+    return View.of(catalog.view(), branch, stamp, pinned);
+  }
+
+  public void requirePast(long stamp) {
+    if (stamp <= 0 || stamp > clock.now() + FUTURE_MAX) {
+      throw INVALID_ARGUMENT.because(
+          stamp
+              + " is no stamp of this cluster: it "
+              + (stamp <= 0 ? "is not positive" : "lies in the future"));
+    }
+  }
+
+  /** Makes sure that what was just read through the view had not lost its pin and been pruned. */
+  public void requireStillKept(Branch branch, View view) {
+    CatalogView now = catalog.view();
+    long stamp = view.stamp();
+    if (view.top().pinned()
+        && !branch.getMirror()
+        && stamp < now.horizon()
+        && stamp != branch.getForkedAt()
+        && !isPinned(now, branch, stamp)) {
+      throw EXPIRED.because("stamp " + stamp + " is past retention, and its tag is gone");
+    }
+  }
+
+  private static boolean isPinned(CatalogView catalog, Branch branch, long stamp) {
+    return catalog.rows(Table.PINS, branch.getId() + "/").values().stream()
+        .anyMatch(pin -> pin.getStamp() == stamp);
+  }
+}
