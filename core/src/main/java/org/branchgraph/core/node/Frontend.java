@@ -11,8 +11,9 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 
 /**
- * Where clients enter one lane. The methods that take a token run in a fiber of that lane, and throw
- * {@code DENIED} for a bad token or {@code UNAVAILABLE} before the node has joined its cluster.
+ * Where clients enter one lane. The methods that take a token run in a fiber of that lane, and
+ * throw {@code DENIED} for a bad token or {@code UNAVAILABLE} before the node has joined its
+ * cluster.
  */
 public interface Frontend {
   Lane lane();

@@ -1,0 +1,76 @@
+package org.branchgraph.local;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sizes each node's JVM to its share of this machine. The node sizes itself from its JVM. */
+final class JvmOptions {
+  /** What any JVM that runs Branchgraph needs; bin/branchgraph passes the same. */
+  static final List<String> REQUIRED =
+      List.of(
+          "--add-opens=java.base/jdk.internal.vm=ALL-UNNAMED",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dcom.google.protobuf.use_unsafe_pre22_gencode",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+PerfDisableSharedMem");
+
+  /** For processes that would spend more on the optimizing compiler than it gave back. */
+  static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  private static final long HEAP_MIB_MIN = 192;
+  private static final long HEAP_MIB_MAX = 8192;
+
+  /** The rest is for the stores' caches, the page cache and clients. */
+  private static final double HEAPS_SHARE_OF_MEMORY = 0.3;
+
+  private JvmOptions() {}
+
+  static List<String> forNode(ClusterSpec spec) {
+    int cores = countCores(spec.cores());
+    long heapMib =
+        Math.clamp(
+            (long) (memoryMib() * HEAPS_SHARE_OF_MEMORY / spec.nodes()),
+            HEAP_MIB_MIN,
+            HEAP_MIB_MAX);
+    List<String> options = new ArrayList<>(REQUIRED);
+    options.add("-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, spec.nodes()));
+    options.add("-Xmx" + heapMib + "m");
+    if (spec.nodes() > 2 * cores) {
+      options.addAll(FRUGAL);
+      options.add("-Xms32m");
+    } else {
+      options.addAll(
+          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms" + heapMib / 8 + "m"));
+    }
+    options.addAll(spec.jvmOptions());
+    return options;
+  }
+
+  /** Counts the cores in a list such as {@code 0-3,8}; with none, those this process may use. */
+  static int countCores(@Nullable String list) {
+    if (list == null) {
+      return Runtime.getRuntime().availableProcessors();
+    }
+    int count = 0;
+    for (String range : Splitter.on(',').split(list)) {
+      checkArgument(range.matches("\\d{1,4}(-\\d{1,4})?"), "write cores as 0-3,8, not '%s'", list);
+      List<Integer> ends = Splitter.on('-').splitToStream(range).map(Integer::valueOf).toList();
+      checkArgument(ends.getFirst() <= ends.getLast(), "the cores %s run backwards", range);
+      count += ends.getLast() - ends.getFirst() + 1;
+    }
+    return count;
+  }
+
+  private static long memoryMib() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+}

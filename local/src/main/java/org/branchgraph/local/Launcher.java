@@ -1,0 +1,98 @@
+package org.branchgraph.local;
+
+import com.google.gson.GsonBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.client.Config;
+import org.branchgraph.local.ClusterSpec.Site;
+
+/**
+ * Turns a cluster's description into its files and its nodes' commands.
+ *
+ * @param detached whether the nodes outlive this process and its terminal
+ */
+record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int SEEDS = 3;
+
+  /** Makes the credentials, unless they exist or belong to a larger cluster. */
+  void ensureCredentials() throws IOException {
+    if (spec.site() == null && !Files.exists(layout.spec())) {
+      List<String> jvm = new ArrayList<>(JvmOptions.REQUIRED);
+      jvm.addAll(JvmOptions.FRUGAL);
+      List<String> certs = List.of("certs", "--dir", credentials().toString(), LOOPBACK);
+      Processes.run(Processes.branchgraph(List.of(), jvm, certs));
+    }
+  }
+
+  /** Keeps the token of an existing client.json, since an admin may have replaced the first. */
+  Config admin() {
+    Path existing = layout.clientConfig();
+    return Config.load(Files.exists(existing) ? existing : credentials().resolve("client.json"))
+        .withNodes(addresses(spec.nodes()));
+  }
+
+  void writeClientConfig() throws IOException {
+    Config admin = admin();
+    Map<String, Object> json = new LinkedHashMap<>();
+    json.put("nodes", admin.nodes());
+    json.put("token", admin.token());
+    if (!admin.ca().isEmpty()) {
+      json.put("ca", admin.ca());
+    }
+    Layout.replace(
+        layout.clientConfig(),
+        new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(json) + "\n");
+  }
+
+  ProcessBuilder node(int index) {
+    List<String> wrappers = new ArrayList<>();
+    if (detached) {
+      wrappers.add("setsid");
+    }
+    String cores = spec.cores();
+    if (cores != null) {
+      wrappers.addAll(List.of("taskset", "-c", cores));
+    }
+    return Processes.branchgraph(wrappers, JvmOptions.forNode(spec), arguments(index));
+  }
+
+  private List<String> arguments(int index) {
+    Site site = spec.site();
+    String host = site == null ? LOOPBACK : site.address();
+    List<String> seeds = site == null ? addresses(Math.min(SEEDS, spec.nodes())) : site.seeds();
+    List<String> arguments = new ArrayList<>();
+    arguments.add("node");
+    arguments.addAll(List.of("--dir", layout.data(index).toString()));
+    arguments.addAll(List.of("--listen", spec.addressOf(index)));
+    arguments.add("--name=" + (site == null ? Layout.name(index) : host + "-" + index));
+    arguments.add("--credentials=" + credentials().resolve("hosts").resolve(host));
+    arguments.add("--seeds=" + String.join(",", seeds));
+    arguments.add("--replicas=" + spec.replicas());
+    arguments.add("--retention=" + spec.retention());
+    arguments.add("--native-dir=" + layout.run().resolve("native"));
+    if (Files.exists(layout.founding())) {
+      arguments.add("--founders=" + (site == null ? spec.nodes() : site.founders()));
+    }
+    if (!detached) {
+      arguments.add("--stop-with=" + ProcessHandle.current().pid());
+    }
+    arguments.addAll(spec.nodeOptions());
+    return arguments;
+  }
+
+  private List<String> addresses(int count) {
+    return IntStream.range(0, count).mapToObj(spec::addressOf).toList();
+  }
+
+  private Path credentials() {
+    Site site = spec.site();
+    return site == null ? layout.credentials() : Path.of(site.credentials());
+  }
+}
