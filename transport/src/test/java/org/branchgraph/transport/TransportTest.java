@@ -1,0 +1,185 @@
+package org.branchgraph.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.branchgraph.core.net.Network;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, unit = SECONDS)
+class TransportTest {
+  @TempDir Path folder;
+  private final List<Transport> transports = new ArrayList<>();
+
+  private static final class Peer implements Network.Listener {
+    final Transport transport;
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
+    volatile String lastSender = "";
+
+    Peer(Transport transport) {
+      this.transport = transport;
+      transport.network().listen(this);
+    }
+
+    String address() {
+      return transport.self();
+    }
+
+    void send(String node, byte... frame) {
+      transport.network().send(node, frame);
+    }
+
+    @Override
+    public void received(String node, byte[] frame) {
+      lastSender = node;
+      frames.add(frame);
+    }
+
+    @Override
+    public void lost(String node) {
+      losses.add(node);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    transports.forEach(Transport::close);
+  }
+
+  @Test
+  void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      byte[] frame = new byte[i == 1500 ? 100 << 20 : random.nextInt(i % 100 == 0 ? 300_000 : 50)];
+      random.nextBytes(frame);
+      sent.add(frame);
+      a.send(b.address(), frame);
+    }
+    for (byte[] frame : sent) {
+      assertThat(Arrays.equals(b.frames.take(), frame)).isTrue();
+    }
+    b.send(b.lastSender, (byte) 7);
+    assertThat(a.frames.take()).containsExactly(7);
+    assertThat(a.losses).isEmpty();
+  }
+
+  @Test
+  void aRestartedPeerIsReportedLostAndReachedAgain() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    a.send(b.address(), (byte) 1);
+    b.frames.take();
+    b.transport.close();
+    assertThat(a.losses.take()).isEqualTo(b.address());
+
+    Peer again = start("one", b.address());
+    a.send(b.address(), (byte) 2);
+    assertThat(again.frames.take()).containsExactly(2);
+  }
+
+  @Test
+  void aNodeOfAnotherClusterIsRefused() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer stranger = start("two", freeAddress("127.0.0.1"));
+    stranger.send(a.address(), (byte) 1);
+    assertThat(stranger.losses.take()).isEqualTo(a.address());
+    assertThat(a.frames).isEmpty();
+  }
+
+  @Test
+  void aNodeThatTrustsUsButHasAForeignCertificateIsRefused() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Path foreign = issue("two");
+    Files.write(
+        foreign.resolve(Certificates.AUTHORITY),
+        Files.readAllBytes(folder.resolve("one").resolve(Certificates.AUTHORITY)));
+    Peer stranger = start(foreign, freeAddress("127.0.0.1"));
+    stranger.send(a.address(), (byte) 1);
+    assertThat(stranger.losses.take()).isEqualTo(a.address());
+    assertThat(a.frames).isEmpty();
+  }
+
+  @Test
+  void dialsFromItsOwnAddressAndBoundsWhatWaitsForAMutePeer() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.7"));
+    try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      String address = "127.0.0.1:" + mute.getLocalPort();
+      a.send(address, (byte) 1);
+      try (Socket accepted = mute.accept()) {
+        assertThat(accepted.getInetAddress().getHostAddress()).isEqualTo("127.0.0.7");
+        byte[] large = new byte[1 << 20];
+        for (int i = 0; i < 300; i++) {
+          a.send(address, large);
+        }
+        assertThat(a.losses.poll(5, SECONDS)).isEqualTo(address);
+      }
+    }
+  }
+
+  @Test
+  void anUnknownWireVersionIsRefused() {
+    byte[] hello = new Hello(Traffic.LOG, "a:1").toFrame();
+    hello[1]++;
+    assertThatThrownBy(() -> Hello.parse(hello))
+        .isInstanceOf(ProtocolException.class)
+        .hasMessageContaining("wire version 2");
+  }
+
+  @Test
+  void onlyTheOwnerMayReadKeys() throws IOException {
+    Path node = issue("one");
+    Path authorityKey = folder.resolve("one").resolve(Certificates.AUTHORITY_KEY);
+    for (Path key : List.of(node.resolve(Certificates.NODE_KEY), authorityKey)) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  private Path issue(String cluster) throws IOException {
+    Path authority = folder.resolve(cluster);
+    if (!Files.exists(authority)) {
+      Certificates.createAuthority(authority);
+    }
+    Path node = Files.createTempDirectory(folder, "node");
+    Certificates.issue(authority, node);
+    return node;
+  }
+
+  private Peer start(String cluster, String address) throws IOException {
+    return start(issue(cluster), address);
+  }
+
+  private Peer start(Path certificates, String address) throws IOException {
+    transports.add(new Transport(address, Certificates.load(certificates)));
+    return new Peer(transports.getLast());
+  }
+
+  private static String freeAddress(String host) throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+      return HostAndPort.fromParts(host, socket.getLocalPort()).toString();
+    }
+  }
+}
