@@ -27,5 +27,8 @@ public interface Catalog {
     void remove(Table<?> table, String key);
 
     void raiseHorizon(long horizon);
+
+    /** The same rows without guards, for choices that stay right if they have changed. */
+    CatalogView unguarded();
   }
 }

@@ -3,6 +3,7 @@ package org.branchgraph.core.catalog;
 import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog at one version. Immutable; the lookups by id and position are cheap. */
@@ -20,9 +21,15 @@ public interface CatalogView {
   /** The live branch with this name. */
   @Nullable Branch branchNamed(String name);
 
+  /** The live branches whose names come after this one, in order of name. */
+  Stream<Branch> branchesAfter(String name);
+
+  /** How many branches, deleted or not, have an id from one, inclusive, to another, exclusive. */
+  int countBranches(int fromId, int toId);
+
   @Nullable Shard shard(int id);
 
-  /** Shards cover every position from 0 up, once. */
+  /** The shard of a position in the layer of a branch. */
   Shard shardAt(long position);
 
   /** The shards that hold any of a layer, in order of position. */

@@ -15,6 +15,15 @@ public record KeyRange(Column column, byte[] from, byte[] to) {
         ByteBuffer.allocate(4).putInt(group + 1).array());
   }
 
+  /** A key of {@link Column#META}: {@code group(4) kind(1) rest}. */
+  public static byte[] metaKey(int group, int kind, byte... rest) {
+    return ByteBuffer.allocate(5 + rest.length).putInt(group).put((byte) kind).put(rest).array();
+  }
+
+  public static KeyRange ofKind(int group, int kind) {
+    return new KeyRange(Column.META, metaKey(group, kind), metaKey(group, kind + 1));
+  }
+
   public static KeyRange ofPositions(Column column, long from, long to) {
     return new KeyRange(
         column,

@@ -1,0 +1,184 @@
+package org.branchgraph.core.catalog;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt32Value;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an update's body: it notes what was read, as guards, and what is to be written. */
+public final class Draft implements Catalog.Update {
+  private final Edition base;
+  private final Map<String, Guard> guards = new LinkedHashMap<>();
+  private final Map<String, RowChange> changes = new LinkedHashMap<>();
+
+  Draft(Edition base) {
+    this.base = base;
+  }
+
+  /** The first version of a new cluster's catalog. */
+  public static Delta first(Consumer<Catalog.Update> body) {
+    Draft draft = new Draft(Edition.EMPTY);
+    body.accept(draft);
+    Delta.Builder delta = Delta.newBuilder().setVersion(1);
+    draft.changes.values().forEach(change -> delta.addChanges(change.toBuilder().setVersion(1)));
+    return delta.build();
+  }
+
+  /** The catalog that a whole delta describes. */
+  public static CatalogView viewOf(Delta whole) {
+    return Edition.EMPTY.with(whole.getVersion(), whole.getChangesList());
+  }
+
+  boolean changesNothing() {
+    return changes.isEmpty();
+  }
+
+  Amendment toAmendment(long id) {
+    return Amendment.newBuilder()
+        .setId(id)
+        .setBase(base.version())
+        .addAllGuards(guards.values())
+        .addAllChanges(changes.values())
+        .build();
+  }
+
+  private void guard(String path, boolean prefix) {
+    guards.computeIfAbsent(
+        prefix ? path + Character.MAX_VALUE : path,
+        unused ->
+            Guard.newBuilder()
+                .setPath(path)
+                .setPrefix(prefix)
+                .setRows(base.covered(path, prefix).size())
+                .build());
+  }
+
+  @Override
+  public <R extends MessageLite> void put(Table<R> table, String key, R row) {
+    if (table.equals(Table.BRANCHES)) {
+      rename(Integer.parseInt(key), liveName((Branch) row));
+    }
+    String path = table.path(key);
+    changes.put(path, RowChange.newBuilder().setPath(path).setValue(row.toByteString()).build());
+  }
+
+  @Override
+  public void remove(Table<?> table, String key) {
+    if (table.equals(Table.BRANCHES)) {
+      rename(Integer.parseInt(key), "");
+    }
+    String path = table.path(key);
+    changes.put(path, RowChange.newBuilder().setPath(path).build());
+  }
+
+  /** One update may hand a name from one branch to another, in either order. */
+  private void rename(int id, String name) {
+    String former = liveName(branch(id));
+    if (former.equals(name)) {
+      return;
+    }
+    if (!former.isEmpty() && !changes.containsKey(Table.NAMES.path(former))) {
+      remove(Table.NAMES, former);
+    }
+    if (!name.isEmpty()) {
+      guard(Table.NAMES.path(name), false);
+      put(Table.NAMES, name, UInt32Value.of(id));
+    }
+  }
+
+  private static String liveName(@Nullable Branch branch) {
+    return branch == null || branch.getDeletedAt() != 0 ? "" : branch.getName();
+  }
+
+  @Override
+  public void raiseHorizon(long horizon) {
+    if (horizon > horizon()) {
+      Figure.HORIZON.set(this, horizon);
+    }
+  }
+
+  @Override
+  public CatalogView unguarded() {
+    return base;
+  }
+
+  @Override
+  public long version() {
+    return base.version();
+  }
+
+  @Override
+  public <R extends MessageLite> @Nullable R get(Table<R> table, String key) {
+    guard(table.path(key), false);
+    return base.get(table, key);
+  }
+
+  @Override
+  public <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix) {
+    guard(table.path(prefix), true);
+    return base.rows(table, prefix);
+  }
+
+  @Override
+  public @Nullable Branch branch(int id) {
+    return get(Table.BRANCHES, Integer.toString(id));
+  }
+
+  @Override
+  public @Nullable Branch branchNamed(String name) {
+    UInt32Value id = get(Table.NAMES, name);
+    return id == null ? null : branch(id.getValue());
+  }
+
+  @Override
+  public Stream<Branch> branchesAfter(String name) {
+    guard(Table.BRANCHES.path(""), true);
+    return base.branchesAfter(name);
+  }
+
+  @Override
+  public int countBranches(int fromId, int toId) {
+    guard(Table.BRANCHES.path(""), true);
+    return base.countBranches(fromId, toId);
+  }
+
+  @Override
+  public @Nullable Shard shard(int id) {
+    return get(Table.SHARDS, Integer.toString(id));
+  }
+
+  @Override
+  public Shard shardAt(long position) {
+    Shard shard = base.shardAt(position);
+    shard(shard.getId());
+    return shard;
+  }
+
+  @Override
+  public List<Shard> shardsOf(int layer) {
+    List<Shard> shards = base.shardsOf(layer);
+    shards.forEach(shard -> shard(shard.getId()));
+    return shards;
+  }
+
+  @Override
+  public @Nullable String clientAddress(String node) {
+    guard(Table.NODES.path(node), false);
+    return base.clientAddress(node);
+  }
+
+  @Override
+  public long retention() {
+    return base.retention();
+  }
+
+  @Override
+  public long horizon() {
+    return Figure.HORIZON.in(this);
+  }
+}
