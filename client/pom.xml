@@ -21,6 +21,10 @@
       <artifactId>branchgraph-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-pump</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty-shaded</artifactId>
     </dependency>

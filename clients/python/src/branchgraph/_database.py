@@ -1,6 +1,7 @@
 """The entry point."""
 
 import os
+import secrets
 import weakref
 from collections.abc import Iterable
 from typing import Any
@@ -123,4 +124,4 @@ class Database:
 
 
 def _named(name: str) -> pb.BranchName:
-    return pb.BranchName(name=_values.text("a branch's name", name))
+    return pb.BranchName(name=_values.text("a branch's name", name), request_id=secrets.randbits(64))

@@ -49,10 +49,12 @@ class BranchList(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[BranchInfo, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class BranchName(_message.Message):
-    __slots__ = ["name"]
+    __slots__ = ["name", "request_id"]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    request_id: int
+    def __init__(self, name: _Optional[str] = ..., request_id: _Optional[int] = ...) -> None: ...
 
 class FindStampRequest(_message.Message):
     __slots__ = ["branch", "when"]
@@ -83,14 +85,16 @@ class ListBranchesRequest(_message.Message):
     def __init__(self, cursor: _Optional[str] = ...) -> None: ...
 
 class Tag(_message.Message):
-    __slots__ = ["branch", "name", "stamp"]
+    __slots__ = ["branch", "name", "request_id", "stamp"]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     branch: str
     name: str
+    request_id: int
     stamp: int
-    def __init__(self, branch: _Optional[str] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ...) -> None: ...
+    def __init__(self, branch: _Optional[str] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., request_id: _Optional[int] = ...) -> None: ...
 
 class TagList(_message.Message):
     __slots__ = ["tags"]

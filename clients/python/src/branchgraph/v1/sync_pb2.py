@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from branchgraph.v1 import compare_pb2 as branchgraph_dot_v1_dot_compare__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19\x62ranchgraph/v1/sync.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\">\n\x0cSourceBranch\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\n\n\x02id\x18\x02 \x01(\r\x12\x11\n\tforked_at\x18\x03 \x01(\x03\"\x90\x01\n\x03Run\x12,\n\x06\x62ranch\x18\x01 \x01(\x0b\x32\x1c.branchgraph.v1.SourceBranch\x12\x0c\n\x04name\x18\x02 \x01(\t\x12*\n\x04\x62\x61se\x18\x03 \x01(\x0b\x32\x1c.branchgraph.v1.SourceBranch\x12\x12\n\nbase_stamp\x18\x04 \x01(\x03\x12\r\n\x05stops\x18\x05 \x03(\x03\"\x16\n\x06Origin\x12\x0c\n\x04name\x18\x01 \x01(\t\"[\n\nHeldBranch\x12,\n\x06\x62ranch\x18\x01 \x01(\x0b\x32\x1c.branchgraph.v1.SourceBranch\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x11\n\tpublished\x18\x03 \x03(\x03\"Y\n\rUnfinishedRun\x12 \n\x03run\x18\x01 \x01(\x0b\x32\x13.branchgraph.v1.Run\x12&\n\x07missing\x18\x02 \x03(\x0b\x32\x15.branchgraph.v1.Range\"\x8c\x01\n\x08Holdings\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\x0e\n\x06origin\x18\x02 \x01(\t\x12,\n\x08\x62ranches\x18\x03 \x03(\x0b\x32\x1a.branchgraph.v1.HeldBranch\x12\x31\n\nunfinished\x18\x04 \x03(\x0b\x32\x1d.branchgraph.v1.UnfinishedRun\"Z\n\x0bPlanRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12*\n\x08holdings\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Holdings\x12\r\n\x05since\x18\x03 \x01(\x03\"\x9b\x01\n\x08SyncPlan\x12,\n\x05waves\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.SyncPlan.Wave\x12,\n\x05goals\x18\x02 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\x1a\x33\n\x04Wave\x12+\n\x04runs\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.UnfinishedRun\"\x18\n\x08Released\x12\x0c\n\x04pins\x18\x01 \x01(\r\"\xa3\x01\n\nCutRequest\x12\x30\n\x06pieces\x18\x01 \x03(\x0b\x32 .branchgraph.v1.CutRequest.Piece\x12\x12\n\nchunk_size\x18\x02 \x01(\r\x1aO\n\x05Piece\x12 \n\x03run\x18\x01 \x01(\x0b\x32\x13.branchgraph.v1.Run\x12$\n\x05range\x18\x02 \x01(\x0b\x32\x15.branchgraph.v1.Range\"O\n\x08\x43utChunk\x12\r\n\x05\x63hunk\x18\x01 \x01(\x0c\x12\x0f\n\x07records\x18\x02 \x01(\r\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\"8\n\x0c\x43utChunkList\x12(\n\x06\x63hunks\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.CutChunk\"F\n\x0c\x41pplyRequest\x12&\n\x06origin\x18\x01 \x01(\x0b\x32\x16.branchgraph.v1.Origin\x12\x0e\n\x06\x63hunks\x18\x02 \x03(\x0c\"A\n\x0c\x41ppliedChunk\x12 \n\x03run\x18\x01 \x01(\x0b\x32\x13.branchgraph.v1.Run\x12\x0f\n\x07records\x18\x02 \x01(\r\";\n\x0b\x41pplyResult\x12,\n\x06\x63hunks\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.AppliedChunk\"Z\n\rSettleRequest\x12&\n\x06origin\x18\x01 \x01(\x0b\x32\x16.branchgraph.v1.Origin\x12!\n\x04runs\x18\x02 \x03(\x0b\x32\x13.branchgraph.v1.Run\"\x8b\x01\n\tRunStatus\x12.\n\x05state\x18\x01 \x01(\x0e\x32\x1f.branchgraph.v1.RunStatus.State\x12\x0e\n\x06reason\x18\x02 \x01(\t\">\n\x05State\x12\r\n\tPUBLISHED\x10\x00\x12\x0e\n\nINCOMPLETE\x10\x01\x12\t\n\x05\x45\x41RLY\x10\x02\x12\x0b\n\x07REFUSED\x10\x03\"E\n\x0cSettleResult\x12\x0c\n\x04more\x18\x01 \x01(\x08\x12\'\n\x04runs\x18\x02 \x03(\x0b\x32\x19.branchgraph.v1.RunStatus\"\x15\n\x13SyncProgressRequest\"\xe4\x02\n\x0cSyncProgress\x12\x34\n\x07mirrors\x18\x01 \x03(\x0b\x32#.branchgraph.v1.SyncProgress.Mirror\x12\x37\n\x08incoming\x18\x02 \x03(\x0b\x32%.branchgraph.v1.SyncProgress.Incoming\x1a`\n\x06Mirror\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\x1a\n\x12source_unix_millis\x18\x03 \x01(\x03\x12\x1d\n\x15published_unix_millis\x18\x04 \x01(\x03\x1a\x82\x01\n\x08Incoming\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\x0e\n\x06\x63hunks\x18\x03 \x01(\x04\x12\x0f\n\x07records\x18\x04 \x01(\x04\x12\r\n\x05share\x18\x05 \x01(\x01\x12)\n\x06status\x18\x06 \x01(\x0b\x32\x19.branchgraph.v1.RunStatus2\xd1\x01\n\nSyncSource\x12=\n\x04Plan\x12\x1b.branchgraph.v1.PlanRequest\x1a\x18.branchgraph.v1.SyncPlan\x12\x45\n\tCutChunks\x12\x1a.branchgraph.v1.CutRequest\x1a\x1c.branchgraph.v1.CutChunkList\x12=\n\x07Release\x12\x18.branchgraph.v1.Holdings\x1a\x18.branchgraph.v1.Released2\xf5\x02\n\nSyncTarget\x12?\n\x0bGetHoldings\x12\x16.branchgraph.v1.Origin\x1a\x18.branchgraph.v1.Holdings\x12H\n\x0b\x41pplyChunks\x12\x1c.branchgraph.v1.ApplyRequest\x1a\x1b.branchgraph.v1.ApplyResult\x12\x45\n\x06Settle\x12\x1d.branchgraph.v1.SettleRequest\x1a\x1c.branchgraph.v1.SettleResult\x12?\n\x07Restore\x12\x16.branchgraph.v1.Origin\x1a\x1c.branchgraph.v1.SnapshotList\x12T\n\x0fGetSyncProgress\x12#.branchgraph.v1.SyncProgressRequest\x1a\x1c.branchgraph.v1.SyncProgressB\"\n\x13org.branchgraph.apiB\tSyncProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19\x62ranchgraph/v1/sync.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\">\n\x0cSourceBranch\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\n\n\x02id\x18\x02 \x01(\r\x12\x11\n\tforked_at\x18\x03 \x01(\x03\"\x90\x01\n\x03Run\x12,\n\x06\x62ranch\x18\x01 \x01(\x0b\x32\x1c.branchgraph.v1.SourceBranch\x12\x0c\n\x04name\x18\x02 \x01(\t\x12*\n\x04\x62\x61se\x18\x03 \x01(\x0b\x32\x1c.branchgraph.v1.SourceBranch\x12\x12\n\nbase_stamp\x18\x04 \x01(\x03\x12\r\n\x05stops\x18\x05 \x03(\x03\"\x16\n\x06Origin\x12\x0c\n\x04name\x18\x01 \x01(\t\"[\n\nHeldBranch\x12,\n\x06\x62ranch\x18\x01 \x01(\x0b\x32\x1c.branchgraph.v1.SourceBranch\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x11\n\tpublished\x18\x03 \x03(\x03\"Y\n\rUnfinishedRun\x12 \n\x03run\x18\x01 \x01(\x0b\x32\x13.branchgraph.v1.Run\x12&\n\x07missing\x18\x02 \x03(\x0b\x32\x15.branchgraph.v1.Range\"\x8c\x01\n\x08Holdings\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\x0e\n\x06origin\x18\x02 \x01(\t\x12,\n\x08\x62ranches\x18\x03 \x03(\x0b\x32\x1a.branchgraph.v1.HeldBranch\x12\x31\n\nunfinished\x18\x04 \x03(\x0b\x32\x1d.branchgraph.v1.UnfinishedRun\"Z\n\x0bPlanRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12*\n\x08holdings\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Holdings\x12\r\n\x05since\x18\x03 \x01(\x03\"\x9b\x01\n\x08SyncPlan\x12,\n\x05waves\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.SyncPlan.Wave\x12,\n\x05goals\x18\x02 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\x1a\x33\n\x04Wave\x12+\n\x04runs\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.UnfinishedRun\"\x18\n\x08Released\x12\x0c\n\x04pins\x18\x01 \x01(\r\"\xa3\x01\n\nCutRequest\x12\x30\n\x06pieces\x18\x01 \x03(\x0b\x32 .branchgraph.v1.CutRequest.Piece\x12\x12\n\nchunk_size\x18\x02 \x01(\r\x1aO\n\x05Piece\x12 \n\x03run\x18\x01 \x01(\x0b\x32\x13.branchgraph.v1.Run\x12$\n\x05range\x18\x02 \x01(\x0b\x32\x15.branchgraph.v1.Range\"O\n\x08\x43utChunk\x12\r\n\x05\x63hunk\x18\x01 \x01(\x0c\x12\x0f\n\x07records\x18\x02 \x01(\r\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\"8\n\x0c\x43utChunkList\x12(\n\x06\x63hunks\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.CutChunk\"V\n\x0c\x41pplyRequest\x12&\n\x06origin\x18\x01 \x01(\x0b\x32\x16.branchgraph.v1.Origin\x12\x0e\n\x06\x63hunks\x18\x02 \x03(\x0c\x12\x0e\n\x06labels\x18\x03 \x03(\t\"A\n\x0c\x41ppliedChunk\x12 \n\x03run\x18\x01 \x01(\x0b\x32\x13.branchgraph.v1.Run\x12\x0f\n\x07records\x18\x02 \x01(\r\";\n\x0b\x41pplyResult\x12,\n\x06\x63hunks\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.AppliedChunk\"Z\n\rSettleRequest\x12&\n\x06origin\x18\x01 \x01(\x0b\x32\x16.branchgraph.v1.Origin\x12!\n\x04runs\x18\x02 \x03(\x0b\x32\x13.branchgraph.v1.Run\"\x8b\x01\n\tRunStatus\x12.\n\x05state\x18\x01 \x01(\x0e\x32\x1f.branchgraph.v1.RunStatus.State\x12\x0e\n\x06reason\x18\x02 \x01(\t\">\n\x05State\x12\r\n\tPUBLISHED\x10\x00\x12\x0e\n\nINCOMPLETE\x10\x01\x12\t\n\x05\x45\x41RLY\x10\x02\x12\x0b\n\x07REFUSED\x10\x03\"E\n\x0cSettleResult\x12\x0c\n\x04more\x18\x01 \x01(\x08\x12\'\n\x04runs\x18\x02 \x03(\x0b\x32\x19.branchgraph.v1.RunStatus\"\x15\n\x13SyncProgressRequest\"\xe4\x02\n\x0cSyncProgress\x12\x34\n\x07mirrors\x18\x01 \x03(\x0b\x32#.branchgraph.v1.SyncProgress.Mirror\x12\x37\n\x08incoming\x18\x02 \x03(\x0b\x32%.branchgraph.v1.SyncProgress.Incoming\x1a`\n\x06Mirror\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\x1a\n\x12source_unix_millis\x18\x03 \x01(\x03\x12\x1d\n\x15published_unix_millis\x18\x04 \x01(\x03\x1a\x82\x01\n\x08Incoming\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\x0e\n\x06\x63hunks\x18\x03 \x01(\x04\x12\x0f\n\x07records\x18\x04 \x01(\x04\x12\r\n\x05share\x18\x05 \x01(\x01\x12)\n\x06status\x18\x06 \x01(\x0b\x32\x19.branchgraph.v1.RunStatus2\xd1\x01\n\nSyncSource\x12=\n\x04Plan\x12\x1b.branchgraph.v1.PlanRequest\x1a\x18.branchgraph.v1.SyncPlan\x12\x45\n\tCutChunks\x12\x1a.branchgraph.v1.CutRequest\x1a\x1c.branchgraph.v1.CutChunkList\x12=\n\x07Release\x12\x18.branchgraph.v1.Holdings\x1a\x18.branchgraph.v1.Released2\xf5\x02\n\nSyncTarget\x12?\n\x0bGetHoldings\x12\x16.branchgraph.v1.Origin\x1a\x18.branchgraph.v1.Holdings\x12H\n\x0b\x41pplyChunks\x12\x1c.branchgraph.v1.ApplyRequest\x1a\x1b.branchgraph.v1.ApplyResult\x12\x45\n\x06Settle\x12\x1d.branchgraph.v1.SettleRequest\x1a\x1c.branchgraph.v1.SettleResult\x12?\n\x07Restore\x12\x16.branchgraph.v1.Origin\x1a\x1c.branchgraph.v1.SnapshotList\x12T\n\x0fGetSyncProgress\x12#.branchgraph.v1.SyncProgressRequest\x1a\x1c.branchgraph.v1.SyncProgressB\"\n\x13org.branchgraph.apiB\tSyncProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.sync_pb2', globals())
@@ -51,29 +51,29 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _CUTCHUNKLIST._serialized_start=1160
   _CUTCHUNKLIST._serialized_end=1216
   _APPLYREQUEST._serialized_start=1218
-  _APPLYREQUEST._serialized_end=1288
-  _APPLIEDCHUNK._serialized_start=1290
-  _APPLIEDCHUNK._serialized_end=1355
-  _APPLYRESULT._serialized_start=1357
-  _APPLYRESULT._serialized_end=1416
-  _SETTLEREQUEST._serialized_start=1418
-  _SETTLEREQUEST._serialized_end=1508
-  _RUNSTATUS._serialized_start=1511
-  _RUNSTATUS._serialized_end=1650
-  _RUNSTATUS_STATE._serialized_start=1588
-  _RUNSTATUS_STATE._serialized_end=1650
-  _SETTLERESULT._serialized_start=1652
-  _SETTLERESULT._serialized_end=1721
-  _SYNCPROGRESSREQUEST._serialized_start=1723
-  _SYNCPROGRESSREQUEST._serialized_end=1744
-  _SYNCPROGRESS._serialized_start=1747
-  _SYNCPROGRESS._serialized_end=2103
-  _SYNCPROGRESS_MIRROR._serialized_start=1874
-  _SYNCPROGRESS_MIRROR._serialized_end=1970
-  _SYNCPROGRESS_INCOMING._serialized_start=1973
-  _SYNCPROGRESS_INCOMING._serialized_end=2103
-  _SYNCSOURCE._serialized_start=2106
-  _SYNCSOURCE._serialized_end=2315
-  _SYNCTARGET._serialized_start=2318
-  _SYNCTARGET._serialized_end=2691
+  _APPLYREQUEST._serialized_end=1304
+  _APPLIEDCHUNK._serialized_start=1306
+  _APPLIEDCHUNK._serialized_end=1371
+  _APPLYRESULT._serialized_start=1373
+  _APPLYRESULT._serialized_end=1432
+  _SETTLEREQUEST._serialized_start=1434
+  _SETTLEREQUEST._serialized_end=1524
+  _RUNSTATUS._serialized_start=1527
+  _RUNSTATUS._serialized_end=1666
+  _RUNSTATUS_STATE._serialized_start=1604
+  _RUNSTATUS_STATE._serialized_end=1666
+  _SETTLERESULT._serialized_start=1668
+  _SETTLERESULT._serialized_end=1737
+  _SYNCPROGRESSREQUEST._serialized_start=1739
+  _SYNCPROGRESSREQUEST._serialized_end=1760
+  _SYNCPROGRESS._serialized_start=1763
+  _SYNCPROGRESS._serialized_end=2119
+  _SYNCPROGRESS_MIRROR._serialized_start=1890
+  _SYNCPROGRESS_MIRROR._serialized_end=1986
+  _SYNCPROGRESS_INCOMING._serialized_start=1989
+  _SYNCPROGRESS_INCOMING._serialized_end=2119
+  _SYNCSOURCE._serialized_start=2122
+  _SYNCSOURCE._serialized_end=2331
+  _SYNCTARGET._serialized_start=2334
+  _SYNCTARGET._serialized_end=2707
 # @@protoc_insertion_point(module_scope)

@@ -16,12 +16,14 @@ class AppliedChunk(_message.Message):
     def __init__(self, run: _Optional[_Union[Run, _Mapping]] = ..., records: _Optional[int] = ...) -> None: ...
 
 class ApplyRequest(_message.Message):
-    __slots__ = ["chunks", "origin"]
+    __slots__ = ["chunks", "labels", "origin"]
     CHUNKS_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     chunks: _containers.RepeatedScalarFieldContainer[bytes]
+    labels: _containers.RepeatedScalarFieldContainer[str]
     origin: Origin
-    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ..., labels: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ApplyResult(_message.Message):
     __slots__ = ["chunks"]

@@ -19,6 +19,13 @@ import picocli.CommandLine.ScopeType;
       // Running a cluster.
       CommandLine.HelpCommand.class,
       // Working with graphs.
+      ImportCommand.class,
+      ExportCommand.class,
+      GetCommand.class,
+      PutCommand.class,
+      LinkCommand.class,
+      TraverseCommand.class,
+      HistoryCommand.class,
 
       // Keeping and copying them.
 

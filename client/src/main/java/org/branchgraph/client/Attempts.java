@@ -16,8 +16,9 @@ final class Attempts {
   private final Nodes nodes;
   private final long deadline;
   private @Nullable Node failedNode;
-  private long startedAt;
+  private long startedAt = System.nanoTime();
   private int failures;
+  private int slowFailures;
 
   Attempts(Nodes nodes, long deadline) {
     this.nodes = nodes;
@@ -28,8 +29,11 @@ final class Attempts {
     return deadline;
   }
 
-  int failures() {
-    return failures;
+  /**
+   * Whether to leave a silent node. When several seem silent, a slow line is the likelier cause.
+   */
+  boolean mayMove() {
+    return slowFailures < 2;
   }
 
   Node next(String hint) {
@@ -53,8 +57,9 @@ final class Attempts {
     long now = System.nanoTime();
     failures++;
     failedNode = node;
-    if (startedAt != 0 && now - startedAt > SLOW) {
+    if (now - startedAt > SLOW) {
       node.shun();
+      slowFailures++;
     }
     return deadline - now > RESERVE;
   }

@@ -7,20 +7,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.FindStampRequest;
 import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.api.Revision;
+import org.branchgraph.api.Revisions;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
+import org.branchgraph.pump.Inspector;
 import org.jspecify.annotations.Nullable;
 
 /** A branch of the graph. May be shared between threads. */
 public final class Branch {
+  /** A merge is one commit of any size. */
+  private static final Duration MERGE_TIMEOUT = Duration.ofHours(1);
+
   private final Database database;
   private final BranchInfo info;
   private final Route route;
@@ -119,7 +134,7 @@ public final class Branch {
   public List<Branch> forkMany(List<String> names, long at, Duration timeToLive) {
     var request = ForkRequest.newBuilder().setParent(id()).setAt(at);
     names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
-    request.setTtlMillis(millis(timeToLive)).setRequestId(ThreadLocalRandom.current().nextLong());
+    request.setTtlMillis(millis(timeToLive)).setRequestId(Database.newRequestId());
     return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()
         .map(database::branch)
         .toList();
@@ -170,9 +185,55 @@ public final class Branch {
     return stampOf(time.toString());
   }
 
+  /** A stamp whose snapshot holds every commit acknowledged so far. */
+  public long latestStamp() {
+    return latest().getStamp();
+  }
+
+  /** A hash of the visible state, equal for equal graphs on any cluster. */
+  public Inspector.Digest digest() {
+    return database.inspector().digests(List.of(name()), 0).values().iterator().next();
+  }
+
+  /** Hands over what differs, with this branch as "before" and the other as "after". */
+  public void diff(Branch other, Consumer<DiffPage> pages) {
+    database.inspector().diff(latest(), other.latest(), pages);
+  }
+
+  /**
+   * Merges this branch's changes into another, in one commit. If there are conflicts and neither
+   * side is preferred, nothing changes: the result lists them, and its stamp is 0.
+   */
+  public MergeResult mergeInto(Branch target, MergeRequest.Side prefer) {
+    var request = MergeRequest.newBuilder().setSource(name()).setTarget(target.name());
+    MergeResult result =
+        database.call(
+            MergesGrpc.getMergeMethod(), request.setPrefer(prefer).build(), MERGE_TIMEOUT);
+    target.route.committed(result.getStamp());
+    return result;
+  }
+
+  /** The stored changes to an entity's type, props and content, newest first. */
+  public Stream<Revision> history(String id) {
+    var request = HistoryRequest.newBuilder().setBranch(name()).setId(Edits.id(id));
+    return Page.lazily(() -> revisions(request));
+  }
+
   @Override
   public String toString() {
     return name();
+  }
+
+  private Snapshot latest() {
+    var request = SnapshotsRequest.newBuilder().addBranches(name()).build();
+    return database.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshots(0).getSnapshot();
+  }
+
+  private CompletableFuture<Page<Revision>> revisions(HistoryRequest.Builder request) {
+    Revisions page = database.call(CompareGrpc.getHistoryMethod(), request.build());
+    page.getRevisionsList().forEach(revision -> request.setBefore(revision.getStamp()));
+    return CompletableFuture.completedFuture(
+        new Page<>(page.getRevisionsList(), page.getMore() ? () -> revisions(request) : null));
   }
 
   private Transaction begin(Begin.Builder begin, boolean rerunnable) {
@@ -190,7 +251,10 @@ public final class Branch {
   }
 
   private Tag.Builder tagNamed(String name) {
-    return Tag.newBuilder().setBranch(name()).setName(Values.text("a tag's name", name));
+    return Tag.newBuilder()
+        .setBranch(name())
+        .setName(Values.text("a tag's name", name))
+        .setRequestId(Database.newRequestId());
   }
 
   private static Begin.Builder level(Isolation isolation) {

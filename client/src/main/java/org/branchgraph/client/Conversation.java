@@ -213,7 +213,8 @@ final class Conversation {
       private final boolean last;
 
       Piece(Node node, Request.Builder request, long deadline, boolean last) {
-        super(request, deadline, !observed || rerunnable || writes(request));
+        super(
+            request, deadline, attempts.mayMove() && (!observed || rerunnable || writes(request)));
         this.node = node;
         this.last = last;
       }

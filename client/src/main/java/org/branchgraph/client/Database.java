@@ -21,7 +21,12 @@ import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.TablePage;
+import org.branchgraph.api.TableRequest;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Workers;
 
 /**
  * A client of one cluster. It connects when first used, and may be shared between threads.
@@ -36,12 +41,15 @@ import org.branchgraph.api.ListBranchesRequest;
  * }</pre>
  */
 public final class Database implements AutoCloseable {
+  private static final int INSPECTOR_THREADS = 8;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final Config config;
   private final long timeoutNanos;
   private final EventLoopGroup loops;
   private final List<Nodes> pools;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
-  private final long clientId = new SecureRandom().nextLong();
+  private final long clientId = RANDOM.nextLong();
   private final AtomicLong sequence = new AtomicLong();
 
   private Database(Config config) {
@@ -111,6 +119,29 @@ public final class Database implements AutoCloseable {
   }
 
   /**
+   * Reads the same entities in many branches. The rows of one branch come from one snapshot.
+   *
+   * @param branches names or globs
+   * @param props the props to read, or none for all
+   */
+  public List<Row> table(List<String> branches, List<String> ids, List<String> props) {
+    var request = TableRequest.newBuilder().addAllBranches(branches).addAllProps(props);
+    ids.forEach(id -> request.addIds(Edits.id(id)));
+    List<Row> rows = new ArrayList<>();
+    do {
+      TablePage page = call(CompareGrpc.getTableMethod(), request.build());
+      page.getRowsList().forEach(row -> rows.add(Row.of(row)));
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty());
+    return rows;
+  }
+
+  /** Digests, compares and checks branches, at any stamps, several pages at a time. */
+  public Inspector inspector() {
+    return new Inspector(this::call, Workers.threads(INSPECTOR_THREADS));
+  }
+
+  /**
    * Makes any unary call of the API. While the timeout lasts, it is sent again to another node if
    * one is lost or unavailable, so it must be safe to repeat.
    */
@@ -124,7 +155,7 @@ public final class Database implements AutoCloseable {
     while (true) {
       Node node = attempts.next("");
       try {
-        return node.call(method, request, attempts.deadline());
+        return node.call(method, request, attempts.deadline(), attempts.mayMove());
       } catch (UnavailableException e) {
         if (!attempts.failed(node) || Thread.currentThread().isInterrupted()) {
           throw e;
@@ -159,6 +190,14 @@ public final class Database implements AutoCloseable {
   }
 
   private static BranchName named(String name) {
-    return BranchName.newBuilder().setName(Values.text("a branch's name", name)).build();
+    return BranchName.newBuilder()
+        .setName(Values.text("a branch's name", name))
+        .setRequestId(newRequestId())
+        .build();
+  }
+
+  /** Lets a node recognize a request that is sent again. */
+  static long newRequestId() {
+    return RANDOM.nextLong();
   }
 }

@@ -122,7 +122,7 @@ final class Node {
   }
 
   /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
-  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline) {
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline, boolean movable) {
     Session watch = session();
     var authorized =
         ClientInterceptors.intercept(
@@ -131,7 +131,7 @@ final class Node {
     Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
     watchers.incrementAndGet();
     try {
-      return awaitWatching(reply, watch);
+      return awaitWatching(reply, watch, movable);
     } catch (ExecutionException e) {
       throw BranchgraphException.of(
           address, Status.fromThrowable(e), Status.trailersFromThrowable(e));
@@ -144,13 +144,13 @@ final class Node {
     }
   }
 
-  private <R> R awaitWatching(Future<R> reply, Session watch)
+  private <R> R awaitWatching(Future<R> reply, Session watch, boolean movable)
       throws ExecutionException, InterruptedException {
     while (true) {
       try {
         return reply.get(100, MILLISECONDS);
       } catch (TimeoutException e) {
-        if (watch.isSilent() && hasAlternative()) {
+        if (movable && watch.isSilent() && hasAlternative()) {
           throw new NodeLostException(address, "it fell silent");
         }
       }

@@ -60,14 +60,18 @@ final class Reads {
   CompletableFuture<List<Optional<LinkedEntity>>> withAllLinks(List<Found> found) {
     List<CompletableFuture<Optional<LinkedEntity>>> each = new ArrayList<>(found.size());
     for (Found one : found) {
-      var listing = ListLinks.newBuilder().setId(one.getEntity().getId()).build();
       each.add(
-          linkPage(listing, one.getLinks())
+          linksOf(one)
               .all()
               .thenApply(links -> entity(one).map(entity -> new LinkedEntity(entity, links))));
     }
     return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> each.stream().map(CompletableFuture::join).toList());
+  }
+
+  Page<Link> linksOf(Found found) {
+    return linkPage(
+        ListLinks.newBuilder().setId(found.getEntity().getId()).build(), found.getLinks());
   }
 
   static ListLinks listing(String id, boolean incoming, @Nullable String type) {

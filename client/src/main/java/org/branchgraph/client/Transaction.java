@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.Found;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Scan;
@@ -69,6 +71,22 @@ public final class Transaction implements AutoCloseable {
         .get(checked(ids), content, true, false)
         .thenCompose(Page::all)
         .thenCompose(reads::withAllLinks);
+  }
+
+  /**
+   * Hands over the entities that exist, with their content, each followed by its outgoing links. It
+   * holds one page at a time, however large they are.
+   */
+  public void forEach(List<String> ids, Consumer<Entity> entities, Consumer<Link> links) {
+    List<String> wanted = checked(ids);
+    Page.lazily(() -> reads.get(wanted, true, true, false))
+        .filter(Found::hasEntity)
+        .forEach(
+            found -> {
+              entities.accept(Entity.of(found.getEntity()));
+              Page.lazily(() -> CompletableFuture.completedFuture(reads.linksOf(found)))
+                  .forEach(links);
+            });
   }
 
   /** Reads as {@link #getLinkedAsync} does and ends a transaction that has no edits. */

@@ -1,0 +1,18 @@
+package org.branchgraph.cli;
+
+import org.branchgraph.client.Branch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code @Mixin} of commands that read one snapshot. */
+final class AtOption {
+  @Option(
+      names = "--at",
+      paramLabel = "STAMP",
+      description = "A stamp, a tag, or an ISO 8601 time with a zone. Default: now.")
+  private @Nullable String when;
+
+  long stampOn(Branch branch) {
+    return when == null ? branch.latestStamp() : branch.stampOf(when);
+  }
+}

@@ -1,0 +1,43 @@
+package org.branchgraph.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Config;
+import org.branchgraph.client.Database;
+import org.branchgraph.files.Exporter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "export", description = "Write a snapshot as entities.jsonl and links.jsonl.")
+final class ExportCommand implements Callable<Integer> {
+  @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder.")
+  private Path dir;
+
+  @Mixin private BranchOption branch;
+  @Mixin private AtOption at;
+  @Mixin private ClientOptions client;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    Config config = Config.load(client.configFile()).withStreams(ImportCommand.BULK_STREAMS);
+    try (var db = Database.connect(config)) {
+      Branch source = branch.in(db);
+      Exporter.Result result = Exporter.run(source, at.stampOn(source), dir, output::progress);
+      output.result(
+          result,
+          String.format(
+              Locale.ROOT,
+              "Exported %,d entities and %,d links at stamp %d to %s.",
+              result.entities(),
+              result.links(),
+              result.stamp(),
+              dir));
+    }
+    return 0;
+  }
+}

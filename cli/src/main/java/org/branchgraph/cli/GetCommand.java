@@ -1,0 +1,110 @@
+package org.branchgraph.cli;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.client.NotFoundException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.files.JsonValues;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "get", description = "Show an entity and its links.")
+final class GetCommand implements Callable<Integer> {
+  private record LinkDocument(
+      String source, String type, String target, String key, RawValue props) {}
+
+  private record Document(
+      String id,
+      String type,
+      RawValue props,
+      int contentBytes,
+      List<LinkDocument> linksFrom,
+      List<LinkDocument> linksTo,
+      boolean moreLinks) {}
+
+  @Parameters(paramLabel = "ID")
+  private String id;
+
+  @Option(names = "--content", paramLabel = "FILE", description = "Save the content here.")
+  private @Nullable Path contentFile;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Links each way. Default: 100.")
+  private int limit = 100;
+
+  @Mixin private BranchOption branch;
+  @Mixin private AtOption at;
+  @Mixin private ClientOptions client;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (limit < 0) {
+      throw new Failure("--limit is negative; give 0 or more");
+    }
+    try (Database db = client.connect()) {
+      Branch source = branch.in(db);
+      try (Transaction tx = source.transactionAt(at.stampOn(source))) {
+        Entity entity = tx.get(id, true).orElseThrow(() -> noSuchEntity(id, source));
+        if (contentFile != null) {
+          Files.write(contentFile, entity.content().toByteArray());
+        }
+        show(
+            entity,
+            tx.linksFrom(id).limit(limit + 1L).toList(),
+            tx.linksTo(id).limit(limit + 1L).toList());
+      }
+    }
+    return 0;
+  }
+
+  static NotFoundException noSuchEntity(String id, Branch branch) {
+    return new NotFoundException(
+        "there is no entity '%s' on %s; check the id and --branch".formatted(id, branch));
+  }
+
+  private void show(Entity entity, List<Link> from, List<Link> to) {
+    var document =
+        new Document(
+            id,
+            entity.type(),
+            Props.json(entity.props()),
+            entity.content().size(),
+            documents(from),
+            documents(to),
+            from.size() > limit || to.size() > limit);
+    var text = new StringBuilder(id + (entity.type().isEmpty() ? "" : " (" + entity.type() + ")"));
+    new TreeMap<>(entity.props())
+        .forEach((name, value) -> text.append("\n  " + name + " = " + JsonValues.format(value)));
+    if (document.contentBytes() > 0) {
+      text.append("\n  content: " + document.contentBytes() + " bytes");
+    }
+    from.stream().limit(limit).forEach(link -> text.append(line("->", link.target(), link)));
+    to.stream().limit(limit).forEach(link -> text.append(line("<-", link.source(), link)));
+    output.result(document, text + (document.moreLinks() ? "\n  ... raise --limit for more" : ""));
+  }
+
+  private List<LinkDocument> documents(List<Link> links) {
+    return links.stream()
+        .limit(limit)
+        .map(
+            l -> new LinkDocument(l.source(), l.type(), l.target(), l.key(), Props.json(l.props())))
+        .toList();
+  }
+
+  private static String line(String arrow, String otherEnd, Link link) {
+    String props = link.props().isEmpty() ? "" : " " + JsonValues.format(link.props());
+    return "\n  %s %s (%s, key %s)%s".formatted(arrow, otherEnd, link.type(), link.key(), props);
+  }
+}

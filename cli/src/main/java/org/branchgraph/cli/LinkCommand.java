@@ -1,0 +1,73 @@
+package org.branchgraph.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Transaction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "link", description = "Add or remove a link.")
+final class LinkCommand implements Callable<Integer> {
+  private record Document(String key, long stamp) {}
+
+  @Parameters(index = "0", paramLabel = "SOURCE")
+  private String source;
+
+  @Parameters(index = "1", paramLabel = "TYPE")
+  private String type;
+
+  @Parameters(index = "2", paramLabel = "TARGET")
+  private String target;
+
+  @Parameters(index = "3..*", paramLabel = "PROP", description = Props.HELP)
+  private List<String> props = new ArrayList<>();
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "Tells parallel links apart. Default: a new one.")
+  private @Nullable String key;
+
+  @Option(names = "--remove", description = "Remove the link with this --key.")
+  private boolean remove;
+
+  @Mixin private BranchOption branch;
+  @Mixin private ClientOptions client;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (remove && key == null) {
+      throw new Failure("--remove needs the link's --key; `branchgraph get` shows it");
+    }
+    try (Database db = client.connect()) {
+      Document result =
+          branch.in(db).run(Isolation.STRONG, tx -> new Document(edit(tx), tx.commit()));
+      output.result(
+          result,
+          "%s the link with key %s at stamp %s."
+              .formatted(remove ? "Removed" : "Wrote", result.key(), result.stamp()));
+    }
+    return 0;
+  }
+
+  /** Returns the link's key. */
+  private String edit(Transaction tx) {
+    if (key == null) {
+      return tx.link(source, type, target, Props.parse(props));
+    }
+    if (remove) {
+      tx.unlink(source, type, target, key);
+    } else {
+      tx.link(source, type, target, key, Props.parse(props));
+    }
+    return key;
+  }
+}

@@ -1,0 +1,128 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Accepted(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class ClusterStatus(_message.Message):
+    __slots__ = ["branches", "changes", "cluster_id", "healthy", "lag_millis", "nodes", "now", "problems", "replicas", "retention_millis", "shards"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    HEALTHY_FIELD_NUMBER: _ClassVar[int]
+    LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
+    PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    branches: int
+    changes: int
+    cluster_id: str
+    healthy: bool
+    lag_millis: int
+    nodes: _containers.RepeatedCompositeFieldContainer[NodeStatus]
+    now: int
+    problems: _containers.RepeatedScalarFieldContainer[str]
+    replicas: int
+    retention_millis: int
+    shards: _containers.RepeatedCompositeFieldContainer[ShardStatus]
+    def __init__(self, healthy: bool = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., replicas: _Optional[int] = ..., retention_millis: _Optional[int] = ..., branches: _Optional[int] = ..., lag_millis: _Optional[int] = ..., changes: _Optional[int] = ..., now: _Optional[int] = ...) -> None: ...
+
+class MoveRequest(_message.Message):
+    __slots__ = ["shard", "to"]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    to: str
+    def __init__(self, shard: _Optional[int] = ..., to: _Optional[str] = ..., **kwargs) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ["address", "bytes", "clock_offset_millis", "commits_per_second", "host", "leaders", "name", "peer_address", "reads_per_second", "replicas", "state", "zone"]
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_OFFSET_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    COMMITS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    DOWN: NodeStatus.State
+    DRAINING: NodeStatus.State
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    LEADERS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    READS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    RETIRED: NodeStatus.State
+    RETIRING: NodeStatus.State
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    UP: NodeStatus.State
+    ZONE_FIELD_NUMBER: _ClassVar[int]
+    address: str
+    bytes: int
+    clock_offset_millis: int
+    commits_per_second: float
+    host: str
+    leaders: int
+    name: str
+    peer_address: str
+    reads_per_second: float
+    replicas: int
+    state: NodeStatus.State
+    zone: str
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ...) -> None: ...
+
+class RetireRequest(_message.Message):
+    __slots__ = ["cancel", "node"]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    cancel: bool
+    node: str
+    def __init__(self, node: _Optional[str] = ..., cancel: bool = ...) -> None: ...
+
+class ShardStatus(_message.Message):
+    __slots__ = ["behind", "bytes", "change", "commits_per_second", "healthy", "id", "lag_millis", "leader", "reads_per_second", "replicas", "to"]
+    BEHIND_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    CHANGE_FIELD_NUMBER: _ClassVar[int]
+    COMMITS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    HEALTHY_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    READS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    behind: _containers.RepeatedScalarFieldContainer[str]
+    bytes: int
+    change: str
+    commits_per_second: float
+    healthy: bool
+    id: int
+    lag_millis: int
+    leader: str
+    reads_per_second: float
+    replicas: _containers.RepeatedScalarFieldContainer[str]
+    to: int
+    def __init__(self, id: _Optional[int] = ..., to: _Optional[int] = ..., leader: _Optional[str] = ..., replicas: _Optional[_Iterable[str]] = ..., behind: _Optional[_Iterable[str]] = ..., lag_millis: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., change: _Optional[str] = ..., healthy: bool = ..., **kwargs) -> None: ...
+
+class SplitRequest(_message.Message):
+    __slots__ = ["at", "shard"]
+    AT_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    at: int
+    shard: int
+    def __init__(self, shard: _Optional[int] = ..., at: _Optional[int] = ...) -> None: ...
+
+class StatusQuery(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...

@@ -1,0 +1,14 @@
+package org.branchgraph.files;
+
+import java.nio.file.Path;
+
+/** A file cannot be imported. The message names the file, the line and the cause. */
+public final class BadFileException extends RuntimeException {
+  BadFileException(Path file, String cause) {
+    super(file + ": " + cause);
+  }
+
+  BadFileException(Path file, long line, String cause) {
+    super(file + ", line " + line + ": " + cause);
+  }
+}

@@ -1,0 +1,90 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.branchgraph.api.Value;
+import org.jspecify.annotations.Nullable;
+
+/** How the text of a cell becomes a value. */
+enum CellType {
+  TEXT("text"),
+  FLAG("true or false"),
+  INTEGER("a 64-bit integer"),
+  REAL("a number");
+
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
+
+  private final String description;
+
+  CellType(String description) {
+    this.description = description;
+  }
+
+  /** The type for a name in a header of Neo4j's or Neptune's. */
+  static @Nullable CellType named(String name) {
+    return switch (name.toLowerCase(Locale.ROOT)) {
+      case "bool", "boolean" -> FLAG;
+      case "byte", "short", "int", "integer", "long" -> INTEGER;
+      case "float", "double" -> REAL;
+      case "string", "char", "point", "duration" -> TEXT;
+      case "date", "time", "datetime", "localtime", "localdatetime" -> TEXT;
+      default -> null;
+    };
+  }
+
+  Value parse(String cell, boolean decimalComma) {
+    var value = Value.newBuilder();
+    try {
+      return switch (this) {
+        case TEXT -> value.setText(cell).build();
+        case FLAG -> value.setFlag(flag(cell)).build();
+        case INTEGER -> value.setInteger(Long.parseLong(cell)).build();
+        case REAL -> value.setReal(real(decimalComma ? cell.replace(',', '.') : cell)).build();
+      };
+    } catch (NumberFormatException e) {
+      throw new BadValue(
+          "%s is not %s; correct it, or pass it to --null if it means nothing",
+          quote(cell), description);
+    }
+  }
+
+  static boolean isFlag(String cell) {
+    return cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false");
+  }
+
+  static boolean isNumber(String cell) {
+    return NUMBER.matcher(cell).matches();
+  }
+
+  /** NaN or an infinity, as R, Python and Java write them. */
+  static @Nullable Double nonFinite(String cell) {
+    return switch (cell) {
+      case "NaN", "nan" -> Double.NaN;
+      case "Infinity", "+Infinity", "Inf", "inf" -> Double.POSITIVE_INFINITY;
+      case "-Infinity", "-Inf", "-inf" -> Double.NEGATIVE_INFINITY;
+      default -> null;
+    };
+  }
+
+  private static boolean flag(String cell) {
+    if (!isFlag(cell) && !cell.equals("0") && !cell.equals("1")) {
+      throw new NumberFormatException(cell);
+    }
+    return cell.equals("1") || cell.equalsIgnoreCase("true");
+  }
+
+  private static double real(String cell) {
+    Double special = nonFinite(cell);
+    if (special != null) {
+      return special;
+    }
+    // Java's parser would also take "1f" and "2d".
+    if (Character.isLetter(cell.charAt(cell.length() - 1))) {
+      throw new NumberFormatException(cell);
+    }
+    return Double.parseDouble(cell);
+  }
+}

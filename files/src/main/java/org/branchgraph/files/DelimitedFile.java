@@ -1,0 +1,166 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
+import org.branchgraph.api.Value;
+import org.branchgraph.api.ValueList;
+import org.branchgraph.files.Column.Role;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV and its kin: once to learn the columns' types, and once for the rows. */
+final class DelimitedFile {
+  private static final Pattern LIST_SEPARATOR = Pattern.compile("(?<!\\\\);");
+
+  private final InputFile file;
+  private final ImportOptions options;
+  private final Layout layout;
+  private final List<Column> columns;
+
+  /** For each column whose type is inferred. */
+  private final @Nullable Survey[] surveys;
+
+  DelimitedFile(InputFile file) throws IOException {
+    this.file = file;
+    this.options = file.options();
+    this.layout = Layout.find(file);
+    this.columns = new ArrayList<>(Header.parse(layout.titles(), file.kind(), options));
+    this.surveys = new Survey[columns.size()];
+    try {
+      Header.checkDistinct(columns, layout.titles());
+    } catch (BadValue e) {
+      throw file.error(layout.line(), e.cause());
+    }
+  }
+
+  void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
+    if (layout.line() > 1) {
+      notes.accept("the table begins at line " + layout.line());
+    }
+    if (columns.getFirst().equals(Column.prop(""))) {
+      notes.accept("the first column has no name, and is left out as row numbers");
+      columns.set(0, columns.getFirst().as(Role.IGNORED));
+    }
+    inferTypes(notes);
+    forEachLine((cells, line) -> rows.accept(row(cells, line)));
+  }
+
+  private void inferTypes(Consumer<String> notes) throws IOException {
+    boolean any = false;
+    for (int i = 0; i < surveys.length; i++) {
+      if (columns.get(i).role() == Role.PROP && columns.get(i).type() == null) {
+        surveys[i] = new Survey(options.decimalComma);
+        any = true;
+      }
+    }
+    if (any) {
+      forEachLine(this::survey);
+    }
+    for (int i = 0; i < surveys.length; i++) {
+      Survey survey = surveys[i];
+      if (survey != null) {
+        review(quote(columns.get(i).name()), survey, notes);
+        columns.set(i, columns.get(i).typed(survey.type()));
+      }
+    }
+  }
+
+  private void survey(List<String> cells, long line) {
+    for (int i = 0; i < Math.min(surveys.length, cells.size()); i++) {
+      Survey survey = surveys[i];
+      String cell = cells.get(i);
+      if (survey != null && !cell.isEmpty() && !Row.isNullProp(cell, options.nulls)) {
+        survey.add(cell, line);
+      }
+    }
+  }
+
+  private void review(String column, Survey survey, Consumer<String> notes) {
+    Survey.Example unclear = survey.ambiguity(layout.delimiter() == ';');
+    if (unclear != null) {
+      throw file.error(
+          unclear.line(),
+          ("%s in column %s can be read in more than one way; pass --decimal-comma, or"
+                  + " --text-column to keep it as text, or write it without thousands marks")
+              .formatted(quote(unclear.cell()), column));
+    }
+    Survey.Example gap = survey.gap();
+    if (gap != null) {
+      notes.accept("in column %s, %s is taken as missing".formatted(column, quote(gap.cell())));
+    }
+    String surprise = survey.surprise();
+    if (surprise != null) {
+      notes.accept("column " + column + " " + surprise);
+    }
+  }
+
+  private void forEachLine(ObjLongConsumer<List<String>> action) throws IOException {
+    int needed = options.header ? Cells.width(layout.titles()) : columns.size();
+    try (var lines = new Cells(file, layout.delimiter())) {
+      for (List<String> cells; (cells = lines.next()) != null; ) {
+        // Files that were joined end to end repeat their header.
+        if (lines.line() < layout.line() || (options.header && cells.equals(layout.titles()))) {
+          continue;
+        }
+        try {
+          if (cells.size() < needed || Cells.width(cells) > columns.size()) {
+            throw new BadValue(
+                "%d cells, where line %d has %d; check the delimiters and quotes, and remove lines"
+                    + " that are no part of the table",
+                cells.size(), layout.line(), needed);
+          }
+          action.accept(cells, lines.line());
+        } catch (BadValue e) {
+          throw file.error(lines.line(), e.cause());
+        }
+      }
+    }
+  }
+
+  private Row row(List<String> cells, long line) {
+    var row = new Row(line);
+    for (int i = 0; i < Math.min(columns.size(), cells.size()); i++) {
+      Column column = columns.get(i);
+      String cell = cells.get(i);
+      if (cell.isEmpty() || column.role() == Role.IGNORED) {
+        continue;
+      }
+      if (column.role() != Role.PROP) {
+        row.setName(column, cell, options.nulls);
+      } else if (!Row.isNullProp(cell, options.nulls)) {
+        addProp(row, column, cell, surveys[i] != null);
+      }
+    }
+    return row;
+  }
+
+  private void addProp(Row row, Column column, String cell, boolean inferred) {
+    CellType type = column.type() == null ? CellType.TEXT : column.type();
+    if (inferred && type != CellType.TEXT && Survey.isGap(cell)) {
+      return;
+    }
+    // Where the survey let commas through, they are decimal marks.
+    boolean decimalComma = inferred || options.decimalComma;
+    try {
+      row.addProp(column.name(), column.list() ? list(type, cell) : type.parse(cell, decimalComma));
+    } catch (BadValue e) {
+      throw new BadValue("in column %s, %s", quote(column.name()), e.cause());
+    }
+  }
+
+  private Value list(CellType type, String cell) {
+    var list = ValueList.newBuilder();
+    for (String item : LIST_SEPARATOR.split(cell)) {
+      String text = type == CellType.TEXT ? item.replace("\\;", ";") : item.strip();
+      if (type == CellType.TEXT || !text.isEmpty()) {
+        list.addValues(type.parse(text, options.decimalComma));
+      }
+    }
+    return Value.newBuilder().setList(list).build();
+  }
+}

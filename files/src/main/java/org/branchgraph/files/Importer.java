@@ -1,0 +1,145 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entity;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.NotFoundException;
+import org.branchgraph.pump.Workers;
+
+/** Loads files into a branch. */
+public final class Importer {
+  private static final int TRIES_MAX = 3;
+  private static final int IDS_PER_LOOKUP = 2_000;
+  private static final int LOOKUP_THREADS = 8;
+
+  /**
+   * What an import did.
+   *
+   * @param entities those in the files, and those created for links
+   * @param links the files' own, without the skipped
+   * @param attached the links added from root
+   * @param skipped the links left out for a missing end
+   */
+  public record Result(long entities, long links, long attached, long skipped) {}
+
+  private final Staging staging;
+  private final Outline outline;
+  private final ImportOptions options;
+  private final Progress progress;
+
+  private Importer(Staging staging, ImportOptions options, Progress progress) {
+    this.staging = staging;
+    this.outline = staging.outline;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  /**
+   * Runs an import. Repeating it adds nothing, and finishes one that was interrupted.
+   *
+   * @throws BadFileException before anything is written
+   */
+  public static Result run(Branch branch, ImportOptions options, Consumer<String> progressLines)
+      throws IOException {
+    var progress = new Progress(progressLines);
+    try (var staging = new Staging(options)) {
+      staging.read(progress);
+      var importer = new Importer(staging, options, progress);
+      for (int tries = 1; ; tries++) {
+        try (var workspace = new Workspace(branch)) {
+          return importer.write(workspace);
+        } catch (NotFoundException e) {
+          // The node that held the collector off was lost, or someone deleted an entity.
+          if (tries == TRIES_MAX) {
+            throw e;
+          }
+          progress.note("starting over, because " + e.getMessage());
+        }
+      }
+    }
+  }
+
+  private Result write(Workspace workspace) throws IOException {
+    boolean wasEmpty = workspace.run(transaction -> transaction.scan(null).limit(2).count() < 2);
+    List<Integer> missing = wasEmpty ? staging.undeclared() : absent(workspace);
+    List<Integer> created = settle(missing);
+    int links = (int) IntStream.range(0, staging.links.size()).filter(outline::isLinkKept).count();
+    try (var writer = new BatchWriter(workspace, progress)) {
+      writeEntities(writer, created);
+      writeLinks(writer, links);
+      int attached =
+          options.attach
+              ? new Attacher(workspace, writer, progress).attach(outline.heads(), wasEmpty)
+              : 0;
+      return new Result(
+          staging.entityCount() + created.size(), links, attached, staging.links.size() - links);
+    }
+  }
+
+  /** The entities that links name, and that are neither in the files nor on the branch. */
+  private List<Integer> absent(Workspace workspace) {
+    var absent = new ConcurrentSkipListSet<Integer>();
+    Workers.threads(LOOKUP_THREADS)
+        .forEach(
+            Lists.partition(staging.undeclared(), IDS_PER_LOOKUP),
+            numbers -> {
+              List<String> ids = Lists.transform(numbers, outline::id);
+              List<? extends Optional<?>> found = workspace.run(tx -> tx.getMany(ids, false));
+              IntStream.range(0, ids.size())
+                  .filter(i -> found.get(i).isEmpty())
+                  .forEach(i -> absent.add(numbers.get(i)));
+            });
+    return List.copyOf(absent);
+  }
+
+  /** Deals with the missing entities as the options say, and returns those to be created. */
+  private List<Integer> settle(List<Integer> missing) {
+    if (missing.isEmpty() || options.missing == ImportOptions.Missing.CREATE) {
+      return missing;
+    }
+    if (options.missing == ImportOptions.Missing.REFUSE) {
+      throw staging.errorAt(
+          missing.getFirst(),
+          ("%s is neither in the entity files nor on the branch (%s missing in all); pass --null"
+                  + " if it means no link, or --missing skip, or --missing create")
+              .formatted(quote(outline.id(missing.getFirst())), Progress.number(missing.size())));
+    }
+    missing.forEach(outline::drop);
+    return List.of();
+  }
+
+  private void writeEntities(BatchWriter writer, List<Integer> created) throws IOException {
+    progress.begin(
+        "entities written",
+        created.size() + staging.entities.stream().mapToLong(Spool::size).sum());
+    for (Spool file : staging.entities) {
+      file.forEach((edit, number) -> writer.add(edit));
+      writer.flush();
+    }
+    var entity = Entity.newBuilder().setType(options.type);
+    for (int number : created) {
+      writer.add(Edit.newBuilder().setPut(entity.setId(outline.id(number))).build());
+    }
+    writer.flush();
+  }
+
+  private void writeLinks(BatchWriter writer, int count) throws IOException {
+    progress.begin("links written", count);
+    staging.links.forEach(
+        (edit, number) -> {
+          if (outline.isLinkKept(number)) {
+            writer.add(edit);
+          }
+        });
+    writer.flush();
+  }
+}

@@ -1,0 +1,113 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.branchgraph.api.Value;
+
+/**
+ * Reads one JSON object to a row. Its props stand beside the id or, as export writes them, in an
+ * object {@code props}.
+ */
+final class JsonLinesFile {
+  private static final int HEADERS_MAX = 1000;
+
+  private final InputFile file;
+  private final JsonParser json;
+
+  /** Each row has its own keys, but most files have few sets of them. */
+  private final Map<List<String>, List<Column>> headers = new HashMap<>();
+
+  private JsonLinesFile(InputFile file, JsonParser json) {
+    this.file = file;
+    this.json = json;
+  }
+
+  static void read(InputFile file, Consumer<Row> rows) throws IOException {
+    try (JsonParser json = JsonValues.JSON.createParser(file.text().openStream())) {
+      new JsonLinesFile(file, json).readAll(rows);
+    }
+  }
+
+  private void readAll(Consumer<Row> rows) throws IOException {
+    long line = 1;
+    try {
+      while (json.nextToken() != null) {
+        line = json.currentTokenLocation().getLineNr();
+        if (json.hasToken(JsonToken.START_OBJECT)) {
+          rows.accept(row(line));
+        } else if (!isOuterArray()) {
+          throw new BadValue("%s is no object; write one {...} to a line", quote(json.getText()));
+        }
+      }
+    } catch (BadValue e) {
+      throw file.error(line, e.cause());
+    } catch (JsonProcessingException e) {
+      boolean inRow = json.getParsingContext().inObject();
+      throw file.error(
+          inRow ? line : json.currentLocation().getLineNr(),
+          "this is not valid JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  /** The rows may also stand in one array. */
+  private boolean isOuterArray() {
+    return json.hasToken(JsonToken.END_ARRAY)
+        || (json.hasToken(JsonToken.START_ARRAY)
+            && json.getParsingContext().getNestingDepth() == 1);
+  }
+
+  private Row row(long line) throws IOException {
+    var row = new Row(line);
+    List<String> names = new ArrayList<>();
+    List<Value> values = new ArrayList<>();
+    for (String name; (name = json.nextFieldName()) != null; ) {
+      if (json.nextToken() == JsonToken.START_OBJECT && name.equals("props")) {
+        readProps(row);
+        continue;
+      }
+      Value value = value(name);
+      if (name.equals("content") && value.hasData() && file.kind() == Kind.ENTITIES) {
+        row.content = value.getData();
+      } else {
+        names.add(name);
+        values.add(value);
+      }
+    }
+    List<Column> columns = header(names);
+    for (int i = 0; i < columns.size(); i++) {
+      row.set(columns.get(i), values.get(i), file.options().nulls);
+    }
+    return row;
+  }
+
+  private void readProps(Row row) throws IOException {
+    for (String name; (name = json.nextFieldName()) != null; ) {
+      json.nextToken();
+      row.set(Column.prop(name), value(name), file.options().nulls);
+    }
+  }
+
+  private Value value(String name) throws IOException {
+    try {
+      return JsonValues.read(json);
+    } catch (BadValue e) {
+      throw new BadValue("in %s, %s", quote(name), e.cause());
+    }
+  }
+
+  private List<Column> header(List<String> names) {
+    if (headers.size() == HEADERS_MAX) {
+      headers.clear();
+    }
+    return headers.computeIfAbsent(names, key -> Header.parse(key, file.kind(), file.options()));
+  }
+}

@@ -1,0 +1,7 @@
+package org.branchgraph.files;
+
+/** What a file's rows describe. */
+enum Kind {
+  ENTITIES,
+  LINKS
+}

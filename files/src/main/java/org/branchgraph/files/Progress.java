@@ -1,0 +1,44 @@
+package org.branchgraph.files;
+
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Reports a count about once a second. Any thread may add to it. */
+final class Progress {
+  private static final long GAP = TimeUnit.SECONDS.toNanos(1);
+
+  private final Consumer<String> lines;
+  private String what = "";
+  private long total;
+  private long done;
+  private long reportedAt = System.nanoTime();
+
+  Progress(Consumer<String> lines) {
+    this.lines = lines;
+  }
+
+  /** Starts counting anew, towards a total, or with 0 towards an unknown end. */
+  synchronized void begin(String what, long total) {
+    this.what = what;
+    this.total = total;
+    this.done = 0;
+  }
+
+  synchronized void add(long count) {
+    done += count;
+    if (System.nanoTime() - reportedAt > GAP) {
+      reportedAt = System.nanoTime();
+      String of = total == 0 ? "" : " of " + number(total);
+      lines.accept(number(done) + of + " " + what);
+    }
+  }
+
+  void note(String line) {
+    lines.accept(line);
+  }
+
+  static String number(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
+}
