@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.INTERNAL;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
@@ -86,7 +87,8 @@ final class Committer {
       } else if (failure.kind() == NO_REPLY || failure.kind() == INTERNAL) {
         unknown = true;
       } else {
-        refusal = refusal == null || refusal.isTransient() ? failure : refusal;
+        boolean tellsMore = refusal == null || refusal.isTransient() || failure.kind() == CONFLICT;
+        refusal = tellsMore ? failure : refusal;
         continue;
       }
       involved.add(shards.get(i));

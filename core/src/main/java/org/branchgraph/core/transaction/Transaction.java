@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -166,19 +167,29 @@ public final class Transaction {
       try {
         Plan plan = new Plan(spans -> basis.read(spans, 0, false, deadline), true);
         plan.add(steps);
-        return plan.writes().isEmpty() && plan.expected().isEmpty()
-            ? basis.stamp()
-            : committer.commit(request(id, plan, basis));
-      } catch (Failure failure) {
-        if (failure.kind() != CONFLICT || basis.stamp() == 0) {
-          throw failure;
-        } else if (snapshot instanceof StrongSnapshot strong) {
-          strong.requireUnchangedUntil(Math.max(basis.stamp(), gateway.clock().now()), deadline);
+        if (plan.writes().isEmpty() && plan.expected().isEmpty()) {
+          requireReadsHold(basis.stamp());
+          return basis.stamp();
         }
-        if (deadline.passed()) {
+        return committer.commit(request(id, plan, basis));
+      } catch (Failure failure) {
+        if (basis.stamp() == 0 || failure.isTransient() || failure.kind() == OUTCOME_UNKNOWN) {
+          throw failure;
+        }
+        // An edit that failed because of a stale read deserves another run, not an error.
+        requireReadsHold(Math.max(basis.stamp(), gateway.clock().now()));
+        if (failure.kind() != CONFLICT) {
+          throw failure;
+        } else if (deadline.passed()) {
           throw UNAVAILABLE.because("other commits kept changing these entities; try again");
         }
       }
+    }
+  }
+
+  private void requireReadsHold(long stamp) {
+    if (snapshot instanceof StrongSnapshot strong) {
+      strong.requireUnchangedUntil(stamp, deadline);
     }
   }
 
