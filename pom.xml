@@ -343,6 +343,10 @@
               --sun-misc-unsafe-memory-access=allow
               -Dcom.google.protobuf.use_unsafe_pre22_gencode
             </argLine>
+            <environmentVariables>
+              <!-- So that `up` in a test leaves the user's own default cluster alone. -->
+              <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
+            </environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>

@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -17,6 +18,11 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       // Running a cluster.
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      NodeCommand.class,
+      CertsCommand.class,
       CommandLine.HelpCommand.class,
       // Working with graphs.
       ImportCommand.class,
@@ -50,6 +56,7 @@ public final class Main {
             // An id may begin with '@', and so may a stamp.
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, Durations::parse)
             .setParameterExceptionHandler(errors)
             .setExecutionExceptionHandler(errors)
             .execute(args);

@@ -26,13 +26,14 @@ import java.util.stream.Stream;
  * node.properties   the format, and the address of the node that the data belongs to
  * data/store/       the store
  * data/log/         the replicated logs
- * data/damaged      present once a checksum has failed
- * damaged-*         data that was set aside for that reason; kept for the operator
+ * data/distrusted   present once the data has proved damaged or out of date
+ * set-aside-*       data that was distrusted, and why; only an operator deletes it
  * </pre>
  */
 final class DataFolder implements AutoCloseable {
   private static final String FORMAT = "1";
   private static final String DESCRIPTION = "node.properties";
+  private static final String SET_ASIDE = "set-aside-";
   private static final Set<String> PRESENT_BEFORE_FIRST_START =
       Set.of("lock", "lost+found", DESCRIPTION + ".new");
 
@@ -78,9 +79,19 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** Makes the next start set the data aside, so that the node refills from its peers. */
-  void markDamaged(String cause) throws IOException {
-    Files.writeString(damageMark(), cause + "\n", CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+  void distrust(String cause) throws IOException {
+    Files.writeString(distrustMark(), cause + "\n", CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
     sync(data());
+  }
+
+  boolean hasSetDataAside() throws IOException {
+    try (Stream<Path> files = Files.list(dir)) {
+      return files.anyMatch(file -> file.getFileName().toString().startsWith(SET_ASIDE));
+    }
+  }
+
+  long freeBytes() {
+    return dir.toFile().getUsableSpace();
   }
 
   private static void refuseForeignFiles(Path dir) throws IOException {
@@ -128,9 +139,9 @@ final class DataFolder implements AutoCloseable {
   }
 
   private void prepareData() throws IOException {
-    if (Files.exists(damageMark())) {
+    if (Files.exists(distrustMark())) {
       // One rename takes the store and the logs together; neither is of use without the other.
-      Files.move(data(), dir.resolve("damaged-" + System.currentTimeMillis()), ATOMIC_MOVE);
+      Files.move(data(), dir.resolve(SET_ASIDE + System.currentTimeMillis()), ATOMIC_MOVE);
     }
     Files.createDirectories(
         data(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -145,8 +156,8 @@ final class DataFolder implements AutoCloseable {
     return dir.resolve("data");
   }
 
-  private Path damageMark() {
-    return data().resolve("damaged");
+  private Path distrustMark() {
+    return data().resolve("distrusted");
   }
 
   private static void sync(Path folder) throws IOException {

@@ -42,11 +42,11 @@ class DataFolderTest {
   void keepsDamagedDataAsideAndStartsEmpty() throws IOException {
     try (DataFolder folder = DataFolder.open(dir, ADDRESS)) {
       Files.writeString(folder.log().resolve("segment"), "entries");
-      folder.markDamaged("bad checksum");
+      folder.distrust("bad checksum");
     }
     try (DataFolder folder = DataFolder.open(dir, ADDRESS)) {
       assertThat(folder.log()).isEmptyDirectory();
-      assertThat(dir).isDirectoryRecursivelyContaining("glob:**/damaged-*/log/segment");
+      assertThat(dir).isDirectoryRecursivelyContaining("glob:**/set-aside-*/log/segment");
     }
   }
 }

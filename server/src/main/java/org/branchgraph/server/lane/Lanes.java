@@ -62,6 +62,14 @@ public final class Lanes implements AutoCloseable {
     return List.copyOf(lanes);
   }
 
+  /** Measures how long a task waits for the busiest lane now. */
+  public double longestDelaySeconds() {
+    long start = System.nanoTime();
+    List<CompletableFuture<Long>> reached =
+        lanes.stream().map(lane -> submit(lane, lane::nanos)).toList();
+    return reached.stream().mapToLong(time -> time.join() - start).max().orElse(0) / 1e9;
+  }
+
   public void start() {
     lanes.forEach(ThreadLane::start);
   }

@@ -1,0 +1,137 @@
+package org.branchgraph.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The rules that keep the layers apart, and the simulation exact. */
+class ArchitectureTest {
+  private static final String CORE = "org.branchgraph.core..";
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.branchgraph");
+
+  /** Core's packages, lowest first. None may use one of a later tier. */
+  private static final List<List<String>> CORE_TIERS =
+      List.of(
+          List.of("runtime", "store", "net", "log"),
+          List.of("graph", "catalog", "api"),
+          List.of("shard", "view", "transaction"),
+          List.of("cluster", "branch", "access"),
+          List.of("compare", "merge", "sync", "collector"),
+          List.of("node"));
+
+  private static final Pattern READS_THE_WORLD =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|getenv)\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.lang\\.Math\\.random\\(\\)",
+              "java\\.util\\.UUID\\.randomUUID\\(\\)",
+              "java\\.util\\.(Date|Random|SplittableRandom)\\.<init>\\(\\)",
+              "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
+              ".*\\.(parallel|parallelStream|runAsync|supplyAsync)\\(.*"));
+
+  @Test
+  void modulesDependOneWay() {
+    slices().matching("org.branchgraph.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void corePackagesDependOneWay() {
+    slices().matching("org.branchgraph.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+    for (int tier = 1; tier < CORE_TIERS.size(); tier++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(corePackages(CORE_TIERS.subList(0, tier)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(corePackages(CORE_TIERS.subList(tier, tier + 1)))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void coreHasNoThreadsSocketsOrFiles() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.lang\\.Thread|java\\.util\\.Timer|java\\.security\\.SecureRandom"
+                + "|java\\.util\\.concurrent\\.(Executors|.*Pool.*|ThreadLocalRandom|locks\\..*)"
+                + "|java\\.net\\..*|java\\.nio\\.(channels|file)\\..*|java\\.io\\.File.*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreReadsNoClockAndNoUnseededRandomness() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "the answer differs from run to run",
+                (JavaAccess<?> access) ->
+                    READS_THE_WORLD.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientsAndCheckersKnowOnlyThePublicApi() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(modules("client", "pump", "files", "local", "bench", "torture"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(modules("core", "storage", "transport", "raft", "server"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void largeLibrariesStayBehindTheirModules() {
+    Map.of("org.rocksdb..", "storage", "com.alipay..", "raft", "picocli..", "cli")
+        .forEach(
+            (library, module) ->
+                noClasses()
+                    .that()
+                    .resideOutsideOfPackages(modules(module))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(library)
+                    .check(CLASSES));
+  }
+
+  @Test
+  void nothingDeserializesJavaObjects() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.ObjectInputStream|com\\.caucho\\..*")
+        .check(CLASSES);
+  }
+
+  private static String[] corePackages(List<List<String>> tiers) {
+    return modules(
+        tiers.stream().flatMap(List::stream).map(name -> "core." + name).toArray(String[]::new));
+  }
+
+  private static String[] modules(String... names) {
+    return List.of(names).stream()
+        .map(name -> "org.branchgraph." + name + "..")
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,50 @@
+package org.branchgraph.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
+import java.net.InetSocketAddress;
+
+/** Where a node listens: for clients on the port, for peers on the next, for HTTP on the third. */
+public record Address(String host, int port) {
+  private static final int DEFAULT_PORT = 7400;
+
+  public Address {
+    boolean named =
+        InetAddresses.isInetAddress(host)
+            ? !InetAddresses.forString(host).isAnyLocalAddress()
+            : InternetDomainName.isValid(host);
+    checkArgument(named, "'%s' is no name or address by which others can reach a node", host);
+    checkArgument(port >= 1 && port <= 65533, "a node needs three ports from %s on", port);
+  }
+
+  /** Reads {@code host} or {@code host:port}. */
+  public static Address parse(String text) {
+    HostAndPort parsed = HostAndPort.fromString(text);
+    return new Address(parsed.getHost(), parsed.getPortOrDefault(DEFAULT_PORT));
+  }
+
+  /** Goes by the spelling alone, so that every machine agrees on who needs TLS. */
+  public boolean isLoopback() {
+    return host.equals("localhost")
+        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+  }
+
+  public String forClients() {
+    return HostAndPort.fromParts(host, port).toString();
+  }
+
+  String forPeers() {
+    return HostAndPort.fromParts(host, port + 1).toString();
+  }
+
+  InetSocketAddress clientSocket() {
+    return new InetSocketAddress(host, port);
+  }
+
+  InetSocketAddress httpSocket() {
+    return new InetSocketAddress(host, port + 2);
+  }
+}

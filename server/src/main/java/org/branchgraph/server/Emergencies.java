@@ -1,0 +1,62 @@
+package org.branchgraph.server;
+
+import com.google.common.base.Throwables;
+import org.branchgraph.raft.DamagedLogException;
+import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.storage.RocksStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node does when it can no longer trust itself. It never goes on: the other replicas cover
+ * for a node that is gone, but not for one that is wrong.
+ */
+final class Emergencies implements RaftReplication.Alarms {
+  private static final Logger LOG = LoggerFactory.getLogger(Emergencies.class);
+
+  /** EX_SOFTWARE of sysexits.h. */
+  private static final int HALTED = 70;
+
+  private final DataFolder folder;
+  private final boolean hasPeers;
+
+  Emergencies(DataFolder folder, boolean hasPeers) {
+    this.folder = folder;
+    this.hasPeers = hasPeers;
+  }
+
+  static boolean isDamage(Throwable error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(cause -> cause instanceof DamagedLogException || RocksStore.isCorruption(cause));
+  }
+
+  @Override
+  public synchronized void outdated(String evidence) {
+    if (!hasPeers) {
+      halt("The only copy of the data is damaged; restore a backup", new Error(evidence));
+    }
+    try {
+      LOG.warn("Setting this node's data aside, to refill from its peers: {}", evidence);
+      folder.distrust(evidence);
+      Restart.now();
+    } catch (Throwable e) {
+      halt("Could not start afresh; start the node again", e);
+    }
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    if (isDamage(cause)) {
+      outdated(Throwables.getRootCause(cause).toString());
+    }
+    halt("Halting after a disk error or a broken invariant; mend the cause and start again", cause);
+  }
+
+  private synchronized void halt(String message, Throwable cause) {
+    try {
+      LOG.error(message, cause);
+    } finally {
+      Runtime.getRuntime().halt(HALTED);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package org.branchgraph.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOError;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.node.Host;
+import org.branchgraph.core.node.Node;
+import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.server.front.GrpcServer;
+import org.branchgraph.server.front.Metrics;
+import org.branchgraph.server.front.TlsIdentity;
+import org.branchgraph.server.front.WebServer;
+import org.branchgraph.server.lane.Lanes;
+import org.branchgraph.storage.NativeLibrary;
+import org.branchgraph.storage.RocksStore;
+import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Node} on real threads, sockets and disks. It takes over the process: it handles
+ * uncaught exceptions and the signal to stop, and leaves its resources for the exit to free.
+ */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final int DRAIN_SECONDS_MAX = 15;
+  private static final int CACHE_SHARE_OF_HEAP = 8;
+
+  private final ServerSettings settings;
+  private final Lanes lanes;
+  private final RocksStore store;
+  private final RaftReplication replication;
+  private final Node node;
+  private final GrpcServer clients;
+
+  /** Starts the node, and returns once it listens. It serves when it has found its cluster. */
+  public static void start(ServerSettings settings) throws IOException {
+    Certificates certificates = Certificates.load(settings.credentials());
+    DataFolder folder = DataFolder.open(settings.dir(), settings.address().forPeers());
+    var emergencies = new Emergencies(folder, settings.rules().getReplicas() > 1);
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
+    try {
+      new NodeProcess(settings, certificates, folder, emergencies).run(emergencies);
+    } catch (IOException | IOError e) {
+      if (Emergencies.isDamage(e)) {
+        emergencies.failed(e);
+      }
+      throw e;
+    }
+  }
+
+  private NodeProcess(
+      ServerSettings settings,
+      Certificates certificates,
+      DataFolder folder,
+      Emergencies emergencies)
+      throws IOException {
+    this.settings = settings;
+    Address address = settings.address();
+    NodeSettings nodeSettings = nodeSettings(folder);
+    int cores = Runtime.getRuntime().availableProcessors();
+
+    Transport transport = new Transport(address.forPeers(), certificates);
+    NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
+    store = RocksStore.open(folder.store(), settings.storeBytes(), cores);
+    replication = new RaftReplication(folder.log(), transport, store, emergencies);
+    lanes = new Lanes(settings.lanes(), cores);
+    Host host =
+        new Host(
+            transport.network(),
+            lanes.all(),
+            store,
+            replication,
+            () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+            new SecureRandom());
+    node = new Node(host, nodeSettings);
+
+    Metrics metrics = metrics(folder);
+    TlsIdentity tls = address.isLoopback() ? null : Credentials.identity(settings.credentials());
+    clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics);
+    new WebServer(address.httpSocket(), tls, node.frontends().getFirst(), metrics, node::isReady);
+  }
+
+  private NodeSettings nodeSettings(DataFolder folder) throws IOException {
+    // A node that has lost its data must not take the silence of its old peers for a new cluster.
+    int founders = folder.hasSetDataAside() ? 0 : settings.founders();
+    boolean founds = founders > 0 && settings.address().equals(settings.seeds().getFirst());
+    return new NodeSettings(
+        settings.labels().name(),
+        settings.address().forClients(),
+        settings.labels().host(),
+        settings.labels().zone(),
+        settings.seeds().stream().map(Address::forPeers).toList(),
+        founders,
+        settings.rules(),
+        founds ? Credentials.adminToken(settings.credentials()) : "",
+        Runtime.getRuntime().maxMemory() / CACHE_SHARE_OF_HEAP);
+  }
+
+  private Metrics metrics(DataFolder folder) {
+    Metrics metrics = new Metrics();
+    Runtime runtime = Runtime.getRuntime();
+    metrics.gauge("heap_bytes", "Heap in use", () -> runtime.totalMemory() - runtime.freeMemory());
+    metrics.gauge("heap_limit_bytes", "Most heap allowed", runtime::maxMemory);
+    metrics.gauge("ready", "1 while the node serves", () -> node.isReady() ? 1 : 0);
+    metrics.gauge("store_bytes", "Size of the store's files", store::diskBytes);
+    metrics.gauge("compaction_debt_bytes", "Left to compact", store::compactionDebtBytes);
+    metrics.gauge("disk_free_bytes", "Free on the data's disk", folder::freeBytes);
+    metrics.gauge("lane_delay_seconds", "Longest wait for a lane", lanes::longestDelaySeconds);
+    return metrics;
+  }
+
+  private void run(Emergencies emergencies) {
+    LOG.info(
+        "Node {} listens on {}, with {} lanes and its data in {}",
+        settings.labels().name(),
+        settings.address().forClients(),
+        settings.lanes(),
+        settings.dir());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+    var unused =
+        node.start()
+            .whenComplete(
+                (ready, error) -> {
+                  if (error != null) {
+                    emergencies.failed(error);
+                  }
+                  clients.setServing(true);
+                  LOG.info("Serving");
+                });
+    lanes.start();
+  }
+
+  private void stop() {
+    LOG.info("Stopping: finishing transactions and handing over leadership");
+    clients.setServing(false);
+    try {
+      node.drain().get(DRAIN_SECONDS_MAX, SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      LOG.warn("Stopping without a full hand-over: {}", e.toString());
+    }
+    clients.close();
+    replication.close();
+    // Not needed for safety: it spares the next start from replaying the log.
+    store.flush();
+    LOG.info("Stopped");
+    // Otherwise the exit code would be the signal's, which supervisors take for a failure.
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,143 @@
+package org.branchgraph.server.front;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.TlsServerCredentials;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.protobuf.services.HealthStatusManager;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.branchgraph.api.TransactionsGrpc;
+import org.branchgraph.core.node.Frontend;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the session stream, every unary call that the node has registered, and gRPC's health. */
+public final class GrpcServer implements AutoCloseable {
+  /** A transaction's 64 MiB may come in one request. */
+  private static final int MESSAGE_BYTES_MAX = 96 << 20;
+
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int STREAMS_PER_CONNECTION_MAX = 1024;
+  private static final int UNARY_CALLS_MAX = 4096;
+  private static final int CORES_PER_THREAD = 3;
+
+  private final List<Frontend> frontends;
+  private final Metrics metrics;
+  private final AtomicInteger sessions = new AtomicInteger();
+  private final AtomicInteger unaryCalls = new AtomicInteger();
+  private final Semaphore unaryPlaces = new Semaphore(UNARY_CALLS_MAX);
+  private final HealthStatusManager health = new HealthStatusManager();
+  private final EventLoopGroup loops;
+  private final Server server;
+
+  /** Starts to listen, in the clear if there is no identity. */
+  public GrpcServer(
+      InetSocketAddress address,
+      @Nullable TlsIdentity identity,
+      List<Frontend> frontends,
+      Metrics metrics)
+      throws IOException {
+    this.frontends = frontends;
+    this.metrics = metrics;
+    setServing(false);
+    int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("clients", true), EpollIoHandler.newFactory());
+    server =
+        NettyServerBuilder.forAddress(address, credentials(identity))
+            .channelType(EpollServerSocketChannel.class)
+            .bossEventLoopGroup(loops)
+            .workerEventLoopGroup(loops)
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .directExecutor()
+            .flowControlWindow(WINDOW_BYTES)
+            .maxInboundMessageSize(MESSAGE_BYTES_MAX)
+            .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION_MAX)
+            .keepAliveTime(60, SECONDS)
+            .keepAliveTimeout(60, SECONDS)
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .addServices(services())
+            .addService(health.getHealthService())
+            .build();
+    try {
+      server.start();
+    } catch (IOException e) {
+      close();
+      String cause = Throwables.getRootCause(e).getMessage();
+      throw new IOException("cannot listen for clients on " + address + ": " + cause, e);
+    }
+  }
+
+  /** The port that it listens on, which matters if it was asked for any. */
+  public int port() {
+    return server.getPort();
+  }
+
+  public void setServing(boolean serving) {
+    health.setStatus(
+        HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
+        serving ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
+  }
+
+  private static ServerCredentials credentials(@Nullable TlsIdentity identity) throws IOException {
+    return identity == null
+        ? InsecureServerCredentials.create()
+        : TlsServerCredentials.create(identity.certificate().toFile(), identity.key().toFile());
+  }
+
+  private List<ServerServiceDefinition> services() {
+    List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
+    methods.add(
+        ServerMethodDefinition.create(
+            TransactionsGrpc.getSessionMethod(),
+            (call, headers) -> new SessionCall(call, headers, next(sessions), metrics).start()));
+    frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
+
+    Map<String, ServerServiceDefinition.Builder> byService = new LinkedHashMap<>();
+    for (ServerMethodDefinition<?, ?> method : methods) {
+      String service = method.getMethodDescriptor().getServiceName();
+      byService.computeIfAbsent(service, ServerServiceDefinition::builder).addMethod(method);
+    }
+    return byService.values().stream().map(ServerServiceDefinition.Builder::build).toList();
+  }
+
+  private <Q, R> ServerMethodDefinition<Q, R> unary(MethodDescriptor<Q, R> method) {
+    return ServerMethodDefinition.create(
+        method,
+        (call, headers) ->
+            new UnaryCall<>(call, headers, next(unaryCalls), unaryPlaces, metrics).start());
+  }
+
+  private Frontend next(AtomicInteger turn) {
+    return frontends.get(Math.floorMod(turn.getAndIncrement(), frontends.size()));
+  }
+
+  /** Cuts off the calls that are still under way. */
+  @Override
+  public void close() {
+    server.shutdownNow();
+    loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,106 @@
+package org.branchgraph.server.front;
+
+import com.google.common.base.Ascii;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+
+/** A gRPC call that one lane answers. A {@link ServerCall} is not thread-safe, so only it may. */
+abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
+  static final long AUTHENTICATION_MILLIS = 5_000;
+
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> ERROR =
+      Metadata.Key.of("branchgraph-error", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** Escaped, a message this long still fits in the 8 KiB of trailers that any client accepts. */
+  private static final int MESSAGE_CHARS_MAX = 700;
+
+  final ServerCall<Q, R> call;
+  final Lane lane;
+  final String token;
+  private boolean headersSent;
+  private boolean over;
+
+  LaneCall(ServerCall<Q, R> call, Metadata headers, Lane lane) {
+    this.call = call;
+    this.lane = lane;
+    this.token = Bearer.token(headers.get(AUTHORIZATION));
+  }
+
+  /** Runs on the lane, once, however the call ends. */
+  abstract void ended(Status status);
+
+  /** From any thread: runs a step on the lane, and ends the call if it fails. */
+  final void inFiber(Runnable step) {
+    lane.execute(
+        () ->
+            lane.start(step)
+                .onDone(
+                    done -> {
+                      Failure failure = done.failure();
+                      if (failure != null) {
+                        fail(failure);
+                      }
+                    }));
+  }
+
+  final boolean isOver() {
+    return over;
+  }
+
+  final void send(R message) {
+    if (over) {
+      return;
+    }
+    if (!headersSent) {
+      headersSent = true;
+      call.sendHeaders(new Metadata());
+    }
+    call.sendMessage(message);
+  }
+
+  final void succeed() {
+    close(Status.OK, new Metadata());
+  }
+
+  final void fail(Failure failure) {
+    ErrorCode code = failure.toProblem().getCode();
+    Metadata trailers = new Metadata();
+    trailers.put(ERROR, code.name());
+    String message = Ascii.truncate(failure.getMessage(), MESSAGE_CHARS_MAX, "...");
+    close(statusOf(code).withDescription(message), trailers);
+  }
+
+  @Override
+  public final void onCancel() {
+    lane.execute(() -> close(Status.CANCELLED, new Metadata()));
+  }
+
+  private void close(Status status, Metadata trailers) {
+    if (!over) {
+      over = true;
+      call.close(status, trailers);
+      ended(status);
+    }
+  }
+
+  private static Status statusOf(ErrorCode code) {
+    return switch (code) {
+      case CONFLICT -> Status.ABORTED;
+      case UNAVAILABLE -> Status.UNAVAILABLE;
+      case OUTCOME_UNKNOWN -> Status.UNKNOWN;
+      case NOT_FOUND -> Status.NOT_FOUND;
+      case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+      case STILL_LINKED -> Status.FAILED_PRECONDITION;
+      case EXPIRED -> Status.OUT_OF_RANGE;
+      case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
+      case DENIED -> Status.PERMISSION_DENIED;
+      case INTERNAL, UNRECOGNIZED -> Status.INTERNAL;
+    };
+  }
+}

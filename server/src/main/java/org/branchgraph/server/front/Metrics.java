@@ -1,0 +1,133 @@
+package org.branchgraph.server.front;
+
+import com.google.common.base.Ascii;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleSupplier;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Requests;
+
+/** A node's figures for Prometheus. Thread-safe. */
+public final class Metrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final String PREFIX = "branchgraph_";
+  private static final int TIME_ONE_REQUEST_IN = 16;
+  private static final int TIMED_REQUESTS_MAX = 4096;
+  private static final double[] BUCKET_SECONDS = {
+    0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10
+  };
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Gauge sessions =
+      Gauge.builder().name(PREFIX + "sessions").help("Open client streams").register(registry);
+  private final Counter requests = counter("requests", "Requests in transactions");
+  private final Counter commits = counter("commits", "Commits acknowledged to clients");
+  private final Counter problems = counter("problems", "Requests that failed", "code");
+  private final Histogram requestSeconds =
+      histogram("request_seconds", "Time to answer, for a sample of requests", "operation");
+  private final Histogram callSeconds =
+      histogram("call_seconds", "Time to answer a unary call", "method", "status");
+
+  public Metrics() {
+    ProcessMetrics.register(registry);
+  }
+
+  /** Adds a figure that is worked out at each scrape. */
+  public void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .callback(out -> out.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  byte[] scrape() throws IOException {
+    var text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    return text.toByteArray();
+  }
+
+  void called(MethodDescriptor<?, ?> method, Status status, long nanos) {
+    callSeconds
+        .labelValues(method.getBareMethodName(), status.getCode().name())
+        .observe(nanos / 1e9);
+  }
+
+  Session openSession() {
+    sessions.inc();
+    return new Session();
+  }
+
+  /** Meters one stream, on that stream's lane. */
+  final class Session {
+    private record Timed(Request.OperationCase operation, long startNanos) {}
+
+    private final Long2ObjectMap<Timed> timed = new Long2ObjectOpenHashMap<>();
+
+    void received(Requests batch) {
+      requests.inc(batch.getRequestsCount());
+      for (Request request : batch.getRequestsList()) {
+        boolean drawn = ThreadLocalRandom.current().nextInt(TIME_ONE_REQUEST_IN) == 0;
+        if (drawn && !request.hasRollback() && timed.size() < TIMED_REQUESTS_MAX) {
+          timed.put(request.getId(), new Timed(request.getOperationCase(), System.nanoTime()));
+        }
+      }
+    }
+
+    void replied(Replies batch) {
+      int committed = 0;
+      for (Reply reply : batch.getRepliesList()) {
+        if (reply.hasCommitted()) {
+          committed++;
+        } else if (reply.hasProblem()) {
+          problems.labelValues(reply.getProblem().getCode().name()).inc();
+        }
+        Timed request = timed.remove(reply.getId());
+        if (request != null) {
+          requestSeconds
+              .labelValues(Ascii.toLowerCase(request.operation().name()))
+              .observe((System.nanoTime() - request.startNanos()) / 1e9);
+        }
+      }
+      commits.inc(committed);
+    }
+
+    void close() {
+      sessions.dec();
+    }
+  }
+
+  private Counter counter(String name, String help, String... labels) {
+    return Counter.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .labelNames(labels)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private Histogram histogram(String name, String help, String... labels) {
+    return Histogram.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .labelNames(labels)
+        .classicOnly()
+        .classicUpperBounds(BUCKET_SECONDS)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

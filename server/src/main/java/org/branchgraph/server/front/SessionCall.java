@@ -1,0 +1,92 @@
+package org.branchgraph.server.front;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Requests;
+import org.branchgraph.core.node.Frontend;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's stream of transactions. The next batch is read only when the lane has taken an earlier
+ * one and the client keeps up with the replies, so a fast or a deaf client fills no queue here.
+ */
+final class SessionCall extends LaneCall<Requests, Replies> {
+  private static final int BATCHES_AHEAD = 8;
+  private static final int UNSENT_BYTES_MAX = 4 << 20;
+
+  private final Frontend frontend;
+  private final Metrics.Session meter;
+  private Frontend.@Nullable Stream stream;
+  private int batchesOwed = BATCHES_AHEAD;
+
+  SessionCall(
+      ServerCall<Requests, Replies> call, Metadata headers, Frontend frontend, Metrics metrics) {
+    super(call, headers, frontend.lane());
+    this.frontend = frontend;
+    this.meter = metrics.openSession();
+    call.setOnReadyThreshold(UNSENT_BYTES_MAX);
+  }
+
+  SessionCall start() {
+    inFiber(
+        () -> {
+          Frontend.Stream opened = frontend.open(token, this::reply, this::fail);
+          if (isOver()) {
+            opened.close();
+          } else {
+            stream = opened;
+            readOn();
+          }
+        });
+    return this;
+  }
+
+  @Override
+  public void onMessage(Requests requests) {
+    inFiber(
+        () -> {
+          if (stream != null) {
+            meter.received(requests);
+            stream.receive(requests);
+            batchesOwed++;
+            readOn();
+          }
+        });
+  }
+
+  @Override
+  public void onReady() {
+    lane.execute(this::readOn);
+  }
+
+  @Override
+  public void onHalfClose() {
+    lane.execute(this::succeed);
+  }
+
+  private void reply(Replies replies) {
+    meter.replied(replies);
+    send(replies);
+  }
+
+  /** Asks for several at once, since each asking wakes a network thread. */
+  private void readOn() {
+    if (stream != null && batchesOwed >= BATCHES_AHEAD / 2 && call.isReady()) {
+      call.request(batchesOwed);
+      batchesOwed = 0;
+    }
+  }
+
+  @Override
+  void ended(Status status) {
+    meter.close();
+    Frontend.Stream open = stream;
+    stream = null;
+    if (open != null) {
+      // Later, because the stream itself may be what is ending the call.
+      lane.execute(open::close);
+    }
+  }
+}
