@@ -1,8 +1,10 @@
 package org.branchgraph.core.catalog;
 
 import com.google.protobuf.MessageLite;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
 
 /** One lane's access to the catalog. */
 public interface Catalog {
@@ -19,6 +21,16 @@ public interface Catalog {
    * that it may have been.
    */
   <T> T update(Deadline deadline, Function<Update, T> body);
+
+  /** An {@link #update} that has no result. */
+  default void change(Deadline deadline, Consumer<Update> body) {
+    update(
+        deadline,
+        update -> {
+          body.accept(update);
+          return Done.DONE;
+        });
+  }
 
   /** A change in the making. Reads through it are guarded, and do not see its own writes. */
   interface Update extends CatalogView {

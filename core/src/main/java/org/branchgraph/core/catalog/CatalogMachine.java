@@ -93,7 +93,7 @@ public final class CatalogMachine implements StateMachine {
     return term;
   }
 
-  @Nullable String leader() {
+  public @Nullable String leader() {
     return leader;
   }
 

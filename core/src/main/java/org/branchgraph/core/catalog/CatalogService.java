@@ -124,7 +124,7 @@ public final class CatalogService {
     return member != null && member.term() > 0;
   }
 
-  private CatalogMachine requireMember() {
+  public CatalogMachine requireMember() {
     if (member == null) {
       throw WRONG_REPLICA.because("node " + rpc.self() + " is no member of the catalog's group");
     }

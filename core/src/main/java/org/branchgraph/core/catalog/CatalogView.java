@@ -1,6 +1,7 @@
 package org.branchgraph.core.catalog;
 
 import com.google.protobuf.MessageLite;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -21,11 +22,20 @@ public interface CatalogView {
   /** The live branch with this name. */
   @Nullable Branch branchNamed(String name);
 
+  /** All of them, deleted or not, in order of id. */
+  Stream<Branch> branches();
+
   /** The live branches whose names come after this one, in order of name. */
   Stream<Branch> branchesAfter(String name);
 
+  /** How many live branches have a name. */
+  int countNames();
+
   /** How many branches, deleted or not, have an id from one, inclusive, to another, exclusive. */
   int countBranches(int fromId, int toId);
+
+  /** In order of position. */
+  Collection<Shard> shards();
 
   @Nullable Shard shard(int id);
 

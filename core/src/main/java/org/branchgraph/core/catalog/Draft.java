@@ -2,6 +2,7 @@ package org.branchgraph.core.catalog;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +140,24 @@ public final class Draft implements Catalog.Update {
   public Stream<Branch> branchesAfter(String name) {
     guard(Table.BRANCHES.path(""), true);
     return base.branchesAfter(name);
+  }
+
+  @Override
+  public int countNames() {
+    guard(Table.NAMES.path(""), true);
+    return base.countNames();
+  }
+
+  @Override
+  public Stream<Branch> branches() {
+    guard(Table.BRANCHES.path(""), true);
+    return base.branches();
+  }
+
+  @Override
+  public Collection<Shard> shards() {
+    guard(Table.SHARDS.path(""), true);
+    return base.shards();
   }
 
   @Override

@@ -139,6 +139,21 @@ final class Edition implements CatalogView {
   }
 
   @Override
+  public int countNames() {
+    return startingWith(Table.NAMES.path("")).size();
+  }
+
+  @Override
+  public Stream<Branch> branches() {
+    return branches.values().stream().map(row -> row.as(Table.BRANCHES));
+  }
+
+  @Override
+  public Collection<Shard> shards() {
+    return shardsByStart.values();
+  }
+
+  @Override
   public int countBranches(int fromId, int toId) {
     return fromId < toId ? branches.subMap(fromId, toId).size() : 0;
   }

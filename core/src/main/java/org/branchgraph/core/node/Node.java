@@ -1,30 +1,115 @@
 package org.branchgraph.core.node;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.cluster.ClusterClock;
+import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.InheritedCache;
 
-/** One node. Any thread may call its methods. */
+/** One node. Make it while its lanes are idle; after that, any thread may call its methods. */
 public final class Node {
-  public Node(Host host, NodeSettings settings) {}
+  private static final long HAND_OVER_MILLIS = 3000;
+  private static final long CLIENTS_MILLIS = 5000;
+
+  private final Host host;
+  private final Lane control;
+  private final Exchange exchange;
+  private final CatalogService catalog;
+  private final ClusterClock clock;
+  private final Membership membership;
+  private final List<Entrance> entrances = new ArrayList<>();
+
+  public Node(Host host, NodeSettings settings) {
+    this.host = host;
+    control = host.lanes().getFirst();
+    exchange = new Exchange(host.network(), host.lanes());
+    Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
+    catalog = new CatalogService(rpc, host.store(), settings.seeds());
+    clock = new ClusterClock(control, host.wallMicros().getAsLong());
+    membership =
+        new Membership(
+            new NodeParts(rpc, settings, host.store(), host.replication(), catalog, clock),
+            exchange,
+            update -> Tokens.addFirst(update, settings.adminToken(), clock.now()));
+    InheritedCache cache = new InheritedCache(settings.cacheBytes());
+    exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
+  }
+
+  private void equip(Rpc rpc, InheritedCache cache) {
+    Lane lane = rpc.lane();
+    Catalog access = catalog.on(lane);
+    Router router = new Router(rpc, access);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache);
+    Api api = new Api();
+    Services services =
+        new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
+    services.registerOnEveryLane();
+    if (lane.equals(control)) {
+      services.registerOnControlLane();
+    }
+    if (!lane.equals(control) || host.lanes().size() == 1) {
+      Entrance entrance = new Entrance(gateway, api, membership);
+      catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(entrance::recheck));
+      entrances.add(entrance);
+    }
+  }
 
   /** Listens to the network, and founds, joins or resumes. Ends when the node {@link #isReady}. */
   public CompletableFuture<Void> start() {
-    return new CompletableFuture<>();
+    host.network().listen(exchange.listener());
+    return run(membership::join);
   }
 
   /** Whether it belongs to a cluster, and is not draining. */
   public boolean isReady() {
-    return false;
+    return membership.hasJoined() && !membership.isDraining();
   }
 
   /** The lanes on which clients are served: all but the control lane, unless that is all. */
   public List<Frontend> frontends() {
-    return List.of();
+    return List.copyOf(entrances);
   }
 
   /** Sends clients elsewhere and hands over leadership. Ends within a few seconds. */
   public CompletableFuture<Void> drain() {
-    return new CompletableFuture<>();
+    return run(
+        () -> {
+          List<Promise<Done>> clients =
+              entrances.stream()
+                  .map(each -> control.on(each.lane(), () -> each.drain(CLIENTS_MILLIS)))
+                  .toList();
+          membership.drain(HAND_OVER_MILLIS);
+          Promise.awaitAll(clients);
+        });
+  }
+
+  private CompletableFuture<Void> run(Runnable body) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    control.execute(() -> control.start(body).onDone(done -> pass(done, result)));
+    return result;
+  }
+
+  private static void pass(Promise<Done> done, CompletableFuture<Void> result) {
+    Failure failure = done.failure();
+    if (failure == null) {
+      result.complete(null);
+    } else {
+      result.completeExceptionally(failure);
+    }
   }
 }

@@ -5,12 +5,16 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
@@ -20,7 +24,10 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -57,18 +64,34 @@ public final class Replica implements StateMachine {
     state.load();
   }
 
-  /** Writes the state from which a new shard starts. Flush the store before opening it. */
-  public static void found(Store store, Shard shard) {
+  /** Writes the state from which a new cluster's shard starts. Flush before opening it. */
+  public static void found(Store store, Shard shard, int layer, Version first) {
+    long stamp = shard.getBornAt();
     Batch batch = new Batch();
-    ShardState.found(batch, Progress.newBuilder().setShard(shard));
+    ShardState.found(
+        batch, Progress.newBuilder().setShard(shard).setClosed(stamp).setCeiling(stamp));
+    long position = Keys.position(layer, first.getKey());
+    if (position >= shard.getFrom() && position < shard.getTo()) {
+      StoredValues.put(batch, layer, first, stamp);
+    }
     store.write(batch);
   }
 
-  /** Removes all that a replica with this range stored. */
-  public static void erase(Store store, Shard shard) {
-    Batch batch = new Batch();
-    ShardState.ranges(shard).forEach(batch::clear);
-    store.write(batch);
+  /** The shards that the store has state of, as they are now. */
+  public static List<Shard> stored(Store store) {
+    List<Shard> shards = new ArrayList<>();
+    byte[] end = KeyRange.ofGroup(Stamps.ISSUERS).from();
+    try (Cursor cursor = store.scan(new KeyRange(Column.META, KeyRange.ofGroup(1).from(), end))) {
+      while (cursor.valid()) {
+        int id = Ints.fromByteArray(cursor.key());
+        byte[] progress = store.get(Column.META, new MetaKeys(id).progress());
+        if (progress != null) {
+          shards.add(Protos.parse(Progress.parser(), progress).getShard());
+        }
+        cursor.seek(KeyRange.ofGroup(id).to());
+      }
+    }
+    return shards;
   }
 
   void start(Function<Replica, ReplicatedLog> opener) {

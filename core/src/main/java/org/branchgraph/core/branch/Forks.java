@@ -1,0 +1,99 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.Views;
+
+/** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
+record Forks(Gateway gateway) {
+  private static final int FORKS_MAX = 20_000;
+
+  /** Returns their ids. */
+  List<Integer> fork(ForkRequest request, Deadline deadline) {
+    check(request);
+    Branch parent = gateway.views().branch(request.getParent(), deadline);
+    Layer point = closedAt(parent, request.getAt(), deadline);
+    Branch fork =
+        Branch.newBuilder()
+            .setParent(parent.getId())
+            .setForkedAt(point.stamp())
+            .setSettledAt(parent.getMirror() ? Math.max(1, point.settledAt()) : point.stamp())
+            .setExpiresAt(Lifecycle.expiry(gateway.clock(), request.getTtlMillis()))
+            .build();
+    return Receipts.once(
+            gateway,
+            request.getRequestId(),
+            deadline,
+            update -> add(update, fork, request.getNamesList()))
+        .getBranchesList();
+  }
+
+  private static void check(ForkRequest request) {
+    if (request.getNamesCount() > FORKS_MAX) {
+      throw INVALID_ARGUMENT.because("one call may make 20,000 forks; make them in several");
+    }
+    Set<String> seen = new HashSet<>();
+    for (String name : request.getNamesList()) {
+      Names.check("branch", name);
+      if (!seen.add(name)) {
+        throw ALREADY_EXISTS.because("the name '" + name + "' is given twice");
+      }
+    }
+  }
+
+  /**
+   * The branch's own layer at a stamp, 0 for now, at or below which nothing can commit any more.
+   */
+  Layer closedAt(Branch branch, long stamp, Deadline deadline) {
+    Views views = gateway.views();
+    if (stamp == 0) {
+      return views.latest(branch, deadline).top();
+    }
+    Layer asked = views.at(branch, stamp, deadline).top();
+    if (!branch.getMirror() && stamp > views.latest(branch, deadline).stamp()) {
+      throw INVALID_ARGUMENT.because("stamp " + stamp + " lies in the future");
+    }
+    return asked;
+  }
+
+  private Receipt.Builder add(Catalog.Update update, Branch fork, List<String> names) {
+    requireKept(update, fork.getParent(), fork.getForkedAt());
+    List<Integer> ids =
+        Layers.choose(update, gateway.lane().random(), fork.getParent(), names.size());
+    for (int i = 0; i < ids.size(); i++) {
+      Names.requireFree(update, names.get(i));
+      Lifecycle.put(update, fork.toBuilder().setId(ids.get(i)).setName(names.get(i)));
+    }
+    return Receipt.newBuilder().addAllBranches(ids);
+  }
+
+  /** Guards that the branch lives, and that nothing it showed at the stamp can have been pruned. */
+  static void requireKept(Catalog.Update update, int id, long stamp) {
+    Branch branch = update.branch(id);
+    if (branch == null || branch.getDeletedAt() != 0) {
+      throw NOT_FOUND.because("the branch has been deleted");
+    }
+    boolean kept =
+        branch.getMirror()
+            ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
+            : stamp >= update.horizon()
+                || update.rows(Table.PINS, id + "/").values().stream()
+                    .anyMatch(pin -> pin.getStamp() == stamp);
+    if (!kept && stamp != branch.getForkedAt()) {
+      throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
+    }
+  }
+}

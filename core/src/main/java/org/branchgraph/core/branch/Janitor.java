@@ -1,0 +1,103 @@
+package org.branchgraph.core.branch;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.transaction.Gateway;
+
+/**
+ * The cluster's chores on branches: expiry, shards not yet told of a deletion, and old receipts.
+ */
+public final class Janitor {
+  private static final long PERIOD_MILLIS = 1000;
+  private static final long RECEIPTS_PERIOD_MILLIS = 30_000;
+  private static final long STEP_MILLIS = 5000;
+  private static final int BATCH = 500;
+
+  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Lane lane;
+  private final Lifecycle lifecycle;
+
+  /** The gateway must be the control lane's. */
+  public Janitor(Gateway gateway) {
+    this.gateway = gateway;
+    catalog = gateway.catalog();
+    lane = gateway.lane();
+    lifecycle = new Lifecycle(gateway);
+  }
+
+  public void register(Duties duties) {
+    duties.every(PERIOD_MILLIS, this::expire);
+    duties.every(PERIOD_MILLIS, this::tellShards);
+    duties.every(RECEIPTS_PERIOD_MILLIS, this::discardReceipts);
+  }
+
+  private void expire() {
+    long now = gateway.clock().now();
+    List<Branch> due = catalog.view().branches().filter(branch -> isDue(branch, now)).toList();
+    inBatches(
+        due,
+        (update, seen) -> {
+          if (seen.equals(update.branch(seen.getId()))) {
+            lifecycle.markDeleted(update, seen);
+          }
+        });
+  }
+
+  private static boolean isDue(Branch branch, long now) {
+    return branch.getDeletedAt() == 0 && branch.getExpiresAt() != 0 && branch.getExpiresAt() <= now;
+  }
+
+  private void tellShards() {
+    for (List<LayerState> batch :
+        Iterables.partition(catalog.view().rows(Lifecycle.UNTOLD, "").values(), BATCH)) {
+      Deadline deadline = lane.deadline(STEP_MILLIS);
+      List<LayerState> told = new ArrayList<>();
+      List<Promise<Done>> calls = new ArrayList<>();
+      for (LayerState state : batch) {
+        calls.add(
+            lane.start(
+                () -> {
+                  lifecycle.tell(state, deadline);
+                  told.add(state);
+                }));
+      }
+      calls.forEach(Promise::settle);
+      inBatches(
+          told,
+          (update, state) -> {
+            String key = Integer.toString(state.getLayer());
+            if (state.equals(update.get(Lifecycle.UNTOLD, key))) {
+              update.remove(Lifecycle.UNTOLD, key);
+            }
+          });
+    }
+  }
+
+  private void discardReceipts() {
+    long oldest = gateway.clock().now() - Receipts.LIFETIME;
+    Map<String, Receipt> receipts = catalog.view().rows(Receipts.TABLE, "");
+    inBatches(
+        Maps.filterValues(receipts, receipt -> receipt.getIssuedAt() < oldest).keySet(),
+        (update, key) -> update.remove(Receipts.TABLE, key));
+  }
+
+  private <T> void inBatches(Iterable<T> items, BiConsumer<Catalog.Update, T> change) {
+    for (List<T> batch : Iterables.partition(items, BATCH)) {
+      catalog.change(
+          lane.deadline(STEP_MILLIS), update -> batch.forEach(item -> change.accept(update, item)));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+
+/** Chooses the ids of new branches, and with them the shards that they start on. */
+public final class Layers {
+  /** Ids are drawn at random, so a range must have many more than it has branches. */
+  private static final int SPARSENESS = 16;
+
+  private static final int SHARDS_COMPARED = 8;
+
+  /** A chain leaves its parent's shard once that has this many branches more than another. */
+  private static final int CHAIN_SURPLUS_MAX = 256;
+
+  private record Room(Shard shard, int fromId, int toId, int branches) {
+    static Room of(CatalogView view, Shard shard) {
+      int fromId = Keys.layerAt(shard.getFrom() - 1) + 1;
+      int toId = Keys.layerAt(shard.getTo());
+      return new Room(shard, fromId, toId, view.countBranches(fromId, toId));
+    }
+
+    boolean fits(int more) {
+      return !shard.getClosed() && toId - fromId > SPARSENESS * ((long) branches + more);
+    }
+  }
+
+  private Layers() {}
+
+  /** An unused id, for a branch with this parent, or with none if that is 0. */
+  public static int choose(Catalog.Update update, RandomGenerator random, int parent) {
+    return choose(update, random, parent, 1).getFirst();
+  }
+
+  /**
+   * Many are dealt out evenly. A single one stays with its parent, so a chain is read in one place.
+   */
+  static List<Integer> choose(
+      Catalog.Update update, RandomGenerator random, int parent, int count) {
+    CatalogView view = update.unguarded();
+    List<Room> rooms = emptiestOfSome(view, random, count);
+    if (count == 1 && parent != 0) {
+      Room home = Room.of(view, view.shardAt(Keys.firstPosition(parent)));
+      if (home.fits(1) && home.branches() < rooms.getFirst().branches() + CHAIN_SURPLUS_MAX) {
+        rooms = List.of(home);
+      }
+    }
+    // Guarded, since a shard that has been closed may be dropped.
+    rooms.stream().limit(count).forEach(room -> update.shard(room.shard().getId()));
+    Set<Integer> ids = new LinkedHashSet<>();
+    while (ids.size() < count) {
+      Room room = rooms.get(ids.size() % rooms.size());
+      int id = random.nextInt(room.fromId(), room.toId());
+      if (update.branch(id) == null) {
+        ids.add(id);
+      }
+    }
+    return List.copyOf(ids);
+  }
+
+  private static List<Room> emptiestOfSome(CatalogView view, RandomGenerator random, int count) {
+    List<Shard> shards = new ArrayList<>(view.shards());
+    Collections.shuffle(shards, random);
+    List<Room> rooms =
+        shards.stream()
+            .map(shard -> Room.of(view, shard))
+            .filter(room -> room.fits(count))
+            .limit(Math.max(count, SHARDS_COMPARED))
+            .toList();
+    if (rooms.isEmpty()) {
+      throw INVALID_ARGUMENT.because("no shard has room for " + count + " more branches");
+    }
+    return rooms.stream().sorted(Comparator.comparingInt(Room::branches)).toList();
+  }
+}

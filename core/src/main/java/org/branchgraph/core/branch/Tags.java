@@ -1,0 +1,160 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import com.google.common.primitives.Longs;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.api.Tag;
+import org.branchgraph.api.TagList;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/** Names for stamps. A tag is a pin, so its snapshot outlives retention. */
+record Tags(Gateway gateway) {
+  private static final Pattern STAMP = Pattern.compile("[0-9]+");
+
+  Tag create(Caller caller, Tag request, Deadline deadline) {
+    String name = request.getName();
+    Names.check("tag", name);
+    if (STAMP.matcher(name).matches() || asTime(name) != null) {
+      throw INVALID_ARGUMENT.because("'" + name + "' would be taken for a stamp or a time");
+    }
+    Branch branch = gateway.views().branch(request.getBranch(), deadline);
+    caller.requireWriterOf(branch);
+    long stamp = new Forks(gateway).closedAt(branch, request.getStamp(), deadline).stamp();
+    Pin pin = Pin.newBuilder().setBranch(branch.getId()).setStamp(stamp).build();
+    return change(
+        request,
+        deadline,
+        update -> {
+          Forks.requireKept(update, branch.getId(), stamp);
+          if (update.get(Table.PINS, key(branch, name)) != null) {
+            throw ALREADY_EXISTS.because(
+                "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));
+          }
+          update.put(Table.PINS, key(branch, name), pin);
+          return pin;
+        });
+  }
+
+  Tag delete(Caller caller, Tag request, Deadline deadline) {
+    return change(
+        request,
+        deadline,
+        update -> {
+          Branch branch = Names.require(update, request.getBranch());
+          caller.requireWriterOf(branch);
+          Pin pin = require(update, branch, request.getName());
+          update.remove(Table.PINS, key(branch, request.getName()));
+          return pin;
+        });
+  }
+
+  private Tag change(Tag request, Deadline deadline, Function<Catalog.Update, Pin> change) {
+    Receipt receipt =
+        Receipts.once(
+            gateway,
+            request.getRequestId(),
+            deadline,
+            update -> Receipt.newBuilder().setStamp(change.apply(update).getStamp()));
+    return request.toBuilder().clearRequestId().setStamp(receipt.getStamp()).build();
+  }
+
+  TagList list(String branchName, Deadline deadline) {
+    Branch branch = gateway.views().branch(branchName, deadline);
+    String prefix = key(branch, "");
+    TagList.Builder tags = TagList.newBuilder();
+    for (Map.Entry<String, Pin> pin :
+        gateway.catalog().view().rows(Table.PINS, prefix).entrySet()) {
+      tags.addTagsBuilder()
+          .setBranch(branchName)
+          .setName(pin.getKey().substring(prefix.length()))
+          .setStamp(pin.getValue().getStamp());
+    }
+    return tags.build();
+  }
+
+  Tag find(FindStampRequest request, Deadline deadline) {
+    Branch branch = gateway.views().branch(request.getBranch(), deadline);
+    String when = request.getWhen();
+    Tag.Builder found = Tag.newBuilder().setBranch(branch.getName());
+    Instant time = asTime(when);
+    if (time != null) {
+      return found.setStamp(stampAt(branch, time)).build();
+    } else if (!STAMP.matcher(when).matches()) {
+      Pin pin = require(gateway.catalog().view(), branch, when);
+      return found.setName(when).setStamp(pin.getStamp()).build();
+    }
+    Long stamp = Longs.tryParse(when);
+    if (stamp == null || stamp == 0) {
+      throw INVALID_ARGUMENT.because(when + " is no stamp: stamps are positive 64-bit numbers");
+    }
+    return found.setStamp(stamp).build();
+  }
+
+  /** A mirror has only its published stamps, so it gives the last one before the time. */
+  private long stampAt(Branch branch, Instant time) {
+    if (time.isAfter(instantOf(gateway.clock().now() + Stamps.SECOND))) {
+      throw INVALID_ARGUMENT.because(time + " lies in the future");
+    } else if (time.isAfter(instantOf(Stamps.SECOND))) {
+      long stamp = Stamps.fromUnixMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
+      long found =
+          branch.getMirror()
+              ? branch.getPublishedList().stream()
+                  .mapToLong(Published::getStamp)
+                  .filter(published -> published <= stamp)
+                  .max()
+                  .orElse(0)
+              : stamp;
+      if (found != 0) {
+        return found;
+      }
+    }
+    throw EXPIRED.because("'" + branch.getName() + "' keeps nothing from as early as " + time);
+  }
+
+  private static Instant instantOf(long stamp) {
+    return Instant.EPOCH.plus(Stamps.toUnixMicros(stamp), ChronoUnit.MICROS);
+  }
+
+  private static @Nullable Instant asTime(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException noTime) {
+      return null;
+    }
+  }
+
+  private static Pin require(CatalogView view, Branch branch, String name) {
+    Pin pin = view.get(Table.PINS, key(branch, name));
+    if (pin == null) {
+      throw NOT_FOUND.because(
+          "'%s' has no tag '%s'; give a tag, a stamp, or a time such as 2030-06-01T12:00:00Z"
+              .formatted(branch.getName(), name));
+    }
+    return pin;
+  }
+
+  private static String key(Branch branch, String name) {
+    return branch.getId() + "/tag/" + name;
+  }
+}

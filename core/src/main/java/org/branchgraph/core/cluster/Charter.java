@@ -1,0 +1,109 @@
+package org.branchgraph.core.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Stamps;
+
+/** Draws up a new cluster's catalog: its nodes, its shards and {@code main}. */
+public final class Charter {
+  public static final String MAIN = "main";
+  public static final int MAIN_ID = 1;
+
+  private static final int FIRST_INCARNATION = 1;
+
+  private final List<NodeRow> nodes;
+  private final Rules rules;
+  private final long stamp;
+  private final int[] replicas;
+  private int shards;
+
+  Charter(List<NodeRow> founders, Rules rules, long stamp) {
+    nodes = founders;
+    this.rules = rules;
+    this.stamp = stamp;
+    replicas = new int[nodes.size()];
+  }
+
+  void write(Catalog.Update update, long clusterId) {
+    Figure.CLUSTER_ID.set(update, clusterId);
+    Figure.RETENTION.set(update, rules.getRetentionMillis() * Stamps.MILLISECOND);
+    update.put(Roster.RULES, "", rules);
+    for (NodeRow node : nodes) {
+      Roster.put(
+          update,
+          node.toBuilder()
+              .setFirstIncarnation(FIRST_INCARNATION)
+              .setLastIncarnation(FIRST_INCARNATION));
+    }
+    Branch main = Branch.newBuilder().setId(MAIN_ID).setName(MAIN).build();
+    update.put(Table.BRANCHES, Integer.toString(MAIN_ID), main);
+
+    cut(update, MAIN_ID, MAIN_ID + 1, rules.getMainShards(), 1);
+    cut(update, MAIN_ID + 1, Integer.MAX_VALUE, rules.getForkShards(), Keys.firstPosition(1));
+    Figure.LAST_SHARD_ID.set(update, shards);
+    int size = Groups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
+    Groups.put(update, Shard.newBuilder().addAllMembers(place(0, size, Spread.of(nodes, size))));
+  }
+
+  /** Cuts the layers into equal shards, at multiples of the grain, whose leaders take turns. */
+  private void cut(Catalog.Update update, int fromLayer, int toLayer, int wanted, long grain) {
+    int count = wanted == 0 ? nodes.size() : wanted;
+    long from = Keys.firstPosition(fromLayer);
+    long to = Keys.firstPosition(toLayer);
+    long width = (to - from) / count / grain * grain;
+    Spread spread = Spread.of(nodes, rules.getReplicas());
+    for (int i = 0; i < count; i++) {
+      List<Member> members = place(shards % nodes.size(), rules.getReplicas(), spread);
+      Groups.put(
+          update,
+          Shard.newBuilder()
+              .setId(++shards)
+              .setFrom(from + i * width)
+              .setTo(i == count - 1 ? to : from + (i + 1) * width)
+              .setBornAt(stamp)
+              .addAllMembers(members));
+    }
+  }
+
+  private List<Member> place(int leader, int size, Spread spread) {
+    List<NodeRow> chosen = new ArrayList<>(List.of(nodes.get(leader)));
+    while (chosen.size() < size) {
+      int follower = leastUsed(leader, node -> spread.allows(node, chosen));
+      if (follower < 0) {
+        follower = leastUsed(leader, node -> !chosen.contains(node));
+      }
+      replicas[follower]++;
+      chosen.add(nodes.get(follower));
+    }
+    return chosen.stream()
+        .map(
+            node ->
+                Member.newBuilder()
+                    .setNode(node.getAddress())
+                    .setIncarnation(FIRST_INCARNATION)
+                    .build())
+        .toList();
+  }
+
+  /** Of equals, the first after the leader; -1 if none is eligible. */
+  private int leastUsed(int leader, Predicate<NodeRow> eligible) {
+    int best = -1;
+    for (int step = 1; step < nodes.size(); step++) {
+      int i = (leader + step) % nodes.size();
+      if ((best < 0 || replicas[i] < replicas[best]) && eligible.test(nodes.get(i))) {
+        best = i;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,174 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.Router;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's life in its cluster: joining, hosting replicas, reporting, and leaving in good order.
+ */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private final NodeParts parts;
+  private final Lane lane;
+  private final Exchange exchange;
+  private final NodeRow self;
+  private final Site catalogSite;
+  private final Map<Rpc, Site> shardSites = new LinkedHashMap<>();
+  private final List<Mover> movers = new ArrayList<>();
+  private final Admission admission;
+  private final TimeKeeper timeKeeper;
+  private final Hosting hosting;
+  private final Survey survey;
+  private final Duties duties;
+  private volatile boolean joined;
+  private volatile boolean draining;
+
+  /**
+   * @param extraRows what else a cluster that this node founds starts with
+   */
+  public Membership(NodeParts parts, Exchange exchange, Consumer<Catalog.Update> extraRows) {
+    this.parts = parts;
+    this.exchange = exchange;
+    Rpc rpc = parts.rpc();
+    lane = rpc.lane();
+    self = describe(parts);
+    catalogSite = new CatalogSite(rpc, parts.catalog());
+    movers.add(new Mover(catalogSite, parts.catalog(), parts.clock()));
+    admission = new Admission(parts, self, extraRows);
+    timeKeeper = new TimeKeeper(parts);
+    hosting = new Hosting(parts, this::siteOf);
+    survey = new Survey(rpc, parts.catalog());
+    duties = new Duties(lane, parts.catalog());
+    rpc.serve(Survey.REPORT, (slot, request) -> report(request));
+    rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead(request));
+  }
+
+  private static NodeRow describe(NodeParts parts) {
+    NodeSettings settings = parts.settings();
+    return NodeRow.newBuilder()
+        .setAddress(parts.rpc().self())
+        .setName(settings.name())
+        .setClientAddress(settings.clientAddress())
+        .setHost(settings.host())
+        .setZone(settings.zone())
+        .setDisk(new NodeState(parts.store()).disk(parts.rpc().lane().random()))
+        .build();
+  }
+
+  /** Makes a lane's replicas. Call it for every lane before {@link #join}. */
+  public Replicas hostOn(Rpc rpc, Router router) {
+    Replicas replicas = new Replicas(rpc, parts.store(), parts.clock(), router, hosting::born);
+    Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
+    shardSites.put(rpc, site);
+    movers.add(new Mover(site, parts.catalog(), parts.clock()));
+    return replicas;
+  }
+
+  private Site siteOf(int group) {
+    return group == CatalogMachine.GROUP
+        ? catalogSite
+        : Invariants.present(shardSites.get(exchange.endpointFor(group)), "a site on every lane");
+  }
+
+  public Duties duties() {
+    return duties;
+  }
+
+  /** Runs in a fiber of the control lane. A node that has joined before needs no catalog for it. */
+  public void join() {
+    Delta charter = admission.findCluster();
+    if (charter != null) {
+      hosting.found(charter);
+    }
+    parts.catalog().startFeed();
+    Promise<Done> registered = lane.start(admission::register);
+    if (!admission.isRegistered()) {
+      registered.await();
+    }
+    timeKeeper.start();
+    hosting.start();
+    movers.forEach(Mover::start);
+    joined = true;
+    LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
+  }
+
+  /** Any thread may ask. */
+  public boolean hasJoined() {
+    return joined;
+  }
+
+  /** Any thread may ask. */
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Hands over every leadership, and takes none again. Runs in a fiber of the control lane. */
+  public void drain(long millis) {
+    draining = true;
+    Promise.awaitAll(
+        movers.stream().map(mover -> lane.on(mover.lane(), () -> mover.drain(millis))).toList());
+  }
+
+  /** The state of the cluster now, for a fiber of any lane. */
+  ClusterStatus status(Lane caller) {
+    return caller.on(lane, () -> StatusReport.of(survey.census(), parts.clock().now())).await();
+  }
+
+  private Empty willLead(Empty request) {
+    if (!joined || draining) {
+      throw UNAVAILABLE.because("node " + self.getName() + " is starting or stopping");
+    }
+    return request;
+  }
+
+  private NodeReport report(SurveyRequest request) {
+    if (!joined) {
+      admission.meet(request.getAsker());
+      throw UNAVAILABLE.because("node " + self.getName() + " is starting");
+    }
+    Rules rules = Roster.rules(parts.catalog().view());
+    NodeReport.Builder report =
+        NodeReport.newBuilder()
+            .setAddress(self.getAddress())
+            .setDisk(self.getDisk())
+            .setDraining(draining)
+            .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
+    List<Promise<List<ReplicaReport.Builder>>> sites =
+        Stream.concat(Stream.of(catalogSite), shardSites.values().stream())
+            .map(site -> lane.on(site.lane(), () -> site.report(rules)))
+            .toList();
+    for (ReplicaReport.Builder replica : Iterables.concat(Promise.awaitAll(sites))) {
+      Member member = hosting.member(replica.getGroup());
+      if (member != null) {
+        report.addReplicas(replica.setIncarnation(member.getIncarnation()));
+      }
+    }
+    return report.build();
+  }
+}

@@ -1,0 +1,214 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import com.google.protobuf.Empty;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Split;
+import org.branchgraph.core.shard.Upkeep;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the groups that a site leads match the catalog: it carries out their changes, and hands
+ * leadership to the preferred member. Every step may be repeated, also by a later leader.
+ */
+final class Mover {
+  /** Fails unless the node is serving, and is not about to stop. */
+  static final Method<Empty, Empty> WILL_LEAD =
+      new Method<>("cluster.will-lead", Empty.parser(), Empty.parser());
+
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+  private static final long PERIOD_MILLIS = 500;
+  private static final long STEP_MILLIS = 5000;
+  private static final long ASK_MILLIS = 500;
+
+  /** How long a leader waits before it gives way, so that a flapping node is left alone. */
+  private static final long SETTLE_MILLIS = 3000;
+
+  private final Site site;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Set<Integer> busy = new HashSet<>();
+  private final Map<Integer, Deadline> handOverAt = new HashMap<>();
+  private boolean draining;
+
+  Mover(Site site, CatalogService service, Clock clock) {
+    this.clock = clock;
+    this.site = site;
+    lane = site.lane();
+    catalog = service.on(lane);
+    service.watch(List.of(Changes.TABLE), () -> lane.execute(this::inspect));
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  void start() {
+    lane.execute(() -> lane.every(PERIOD_MILLIS, this::inspect));
+  }
+
+  /** Returns once this site leads nothing that another node could lead. */
+  Done drain(long millis) {
+    draining = true;
+    Deadline deadline = lane.deadline(millis);
+    List<Promise<Done>> handOvers =
+        site.led().stream().map(group -> lane.start(() -> stepDown(group, deadline))).toList();
+    handOvers.forEach(Promise::settle);
+    return DONE;
+  }
+
+  private void stepDown(int group, Deadline deadline) {
+    for (int tries = 0; site.led().contains(group); tries++) {
+      Failure failure = lane.start(() -> handOver(group, site.log(group).members())).settle();
+      if (failure == null) {
+        return;
+      }
+      deadline.backOff(tries, failure);
+    }
+  }
+
+  private void inspect() {
+    List<Integer> led = site.led();
+    handOverAt.keySet().retainAll(led);
+    for (int group : led) {
+      if (busy.add(group)) {
+        lane.start(() -> tend(group)).onDone(unused -> busy.remove(group));
+      }
+    }
+  }
+
+  private void tend(int id) {
+    while (site.led().contains(id)) {
+      Shard group = Groups.get(catalog.view(), id);
+      Change change = Changes.of(catalog.view(), id);
+      if (group == null) {
+        return;
+      } else if (draining) {
+        handOver(id, group.getMembersList());
+        return;
+      } else if (stray(id) != null) {
+        removeStray(id);
+      } else if (change != null) {
+        carryOut(group, change);
+      } else {
+        yieldToPreferred(group);
+        return;
+      }
+    }
+  }
+
+  /** A voter that the catalog does not list: one whose joining was cancelled too late. */
+  private @Nullable Member stray(int id) {
+    CatalogView view = catalog.view();
+    List<Member> listed = Changes.running(Groups.require(view, id), Changes.of(view, id));
+    return site.log(id).members().stream()
+        .filter(member -> !listed.contains(member))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void removeStray(int id) {
+    Member suspect = stray(id);
+    catalog.refresh(lane.deadline(STEP_MILLIS));
+    if (suspect != null && suspect.equals(stray(id))) {
+      remove(Groups.require(catalog.view(), id), suspect);
+    }
+  }
+
+  private void carryOut(Shard group, Change change) {
+    if (change.getChild() != 0) {
+      split(group, change);
+    } else if (change.hasJoining()) {
+      site.log(group.getId()).add(change.getJoining()).await();
+    } else {
+      remove(group, change.getLeaving());
+    }
+    catalog.change(
+        lane.deadline(STEP_MILLIS), update -> Changes.advance(update, change, clock.now()));
+  }
+
+  private void split(Shard group, Change change) {
+    // The child cannot be reached until the catalog has its row, so make sure that it is up.
+    Deadline deadline = lane.deadline(STEP_MILLIS);
+    catalog.refresh(deadline);
+    Split.Builder split = Split.newBuilder().setChild(Changes.childOf(group, change));
+    Upkeep upkeep = Upkeep.newBuilder().setSplit(split).build();
+    site.rpc().call(site.rpc().self(), group.getId(), ShardCalls.UPKEEP, upkeep, deadline).await();
+    LOG.info("Split shard {} off shard {}", change.getChild(), group.getId());
+  }
+
+  /** A leader that must go leaves its removal to its successor. */
+  private void remove(Shard group, Member leaving) {
+    ReplicatedLog log = site.log(group.getId());
+    boolean replacedHere = group.getMembersList().stream().anyMatch(this::isHere);
+    if (isHere(leaving) && !replacedHere && !log.lagging().contains(leaving)) {
+      handOver(group.getId(), group.getMembersList());
+      throw WRONG_REPLICA.because("the next leader goes on");
+    }
+    log.remove(leaving).await();
+  }
+
+  private void yieldToPreferred(Shard group) {
+    int id = group.getId();
+    Member preferred = group.getMembers(0);
+    if (isHere(preferred) || site.log(id).lagging().contains(preferred)) {
+      handOverAt.remove(id);
+    } else if (handOverAt.computeIfAbsent(id, unused -> lane.deadline(SETTLE_MILLIS)).passed()) {
+      handOverAt.remove(id);
+      handOver(id, List.of(preferred));
+    }
+  }
+
+  /** To the first of the candidates that is caught up and willing, if there are others at all. */
+  private void handOver(int group, List<Member> candidates) {
+    ReplicatedLog log = site.log(group);
+    List<Member> others = candidates.stream().filter(member -> !isHere(member)).toList();
+    for (Member member : others) {
+      if (!log.lagging().contains(member) && isWilling(member)) {
+        log.transferLeadership(member).await();
+        return;
+      }
+    }
+    if (!others.isEmpty()) {
+      throw UNAVAILABLE.because("no other member can lead " + Groups.name(group));
+    }
+  }
+
+  private boolean isWilling(Member member) {
+    Empty empty = Empty.getDefaultInstance();
+    Deadline deadline = lane.deadline(ASK_MILLIS);
+    return site.rpc()
+            .call(member.getNode(), Exchange.CONTROL_SLOT, WILL_LEAD, empty, deadline)
+            .settle()
+        == null;
+  }
+
+  private boolean isHere(Member member) {
+    return member.getNode().equals(site.rpc().self());
+  }
+}

@@ -1,0 +1,87 @@
+package org.branchgraph.core.cluster;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node stores about itself, beside its copy of the catalog (which uses lower-case kinds).
+ */
+final class NodeState {
+  private static final byte[] DISK = key('D');
+  private static final byte[] CHARTER = key('C');
+  private static final byte[] TIME = key('T');
+  private static final char TENANCIES = 'R';
+
+  private final Store store;
+
+  NodeState(Store store) {
+    this.store = store;
+  }
+
+  /** The store's identity, which is drawn and made durable on first use. */
+  long disk(RandomGenerator random) {
+    if (number(DISK) == 0) {
+      put(DISK, Longs.toByteArray(random.nextLong() | 1));
+      store.flush();
+    }
+    return number(DISK);
+  }
+
+  @Nullable Delta charter() {
+    byte[] stored = store.get(Column.META, CHARTER);
+    return stored == null ? null : Protos.parse(Delta.parser(), stored);
+  }
+
+  void setCharter(Delta charter) {
+    put(CHARTER, charter.toByteArray());
+  }
+
+  /** A time that the cluster's clock has shown; 0 if none. */
+  long time() {
+    return number(TIME);
+  }
+
+  void setTime(long stamp) {
+    put(TIME, Longs.toByteArray(stamp));
+  }
+
+  List<Tenancy> tenancies() {
+    List<Tenancy> all = new ArrayList<>();
+    try (Cursor cursor = store.scan(KeyRange.ofKind(KeyRange.NODE_GROUP, TENANCIES))) {
+      for (; cursor.valid(); cursor.next()) {
+        all.add(Protos.parse(Tenancy.parser(), cursor.value()));
+      }
+    }
+    return all;
+  }
+
+  static byte[] tenancyKey(int group) {
+    return key(TENANCIES, Ints.toByteArray(group));
+  }
+
+  private long number(byte[] key) {
+    byte[] stored = store.get(Column.META, key);
+    return stored == null ? 0 : Longs.fromByteArray(stored);
+  }
+
+  private void put(byte[] key, byte[] value) {
+    Batch batch = new Batch();
+    batch.put(Column.META, key, value);
+    store.write(batch);
+  }
+
+  private static byte[] key(char kind, byte... rest) {
+    return KeyRange.metaKey(KeyRange.NODE_GROUP, kind, rest);
+  }
+}

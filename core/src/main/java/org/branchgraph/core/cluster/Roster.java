@@ -1,0 +1,84 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/** What the catalog says of the cluster and its nodes. */
+public final class Roster {
+  static final Table<Rules> RULES = new Table<>("rules", Rules.parser());
+
+  private Roster() {}
+
+  public static String clusterId(CatalogView view) {
+    return HexFormat.of().toHexDigits(Figure.CLUSTER_ID.in(view));
+  }
+
+  public static Rules rules(CatalogView view) {
+    return Invariants.present(view.get(RULES, ""), "the cluster's rules");
+  }
+
+  /** The peer addresses of the nodes that have not been passed over for their long silence. */
+  public static List<String> present(CatalogView view) {
+    return all(view).stream().filter(node -> !node.getAbsent()).map(NodeRow::getAddress).toList();
+  }
+
+  static Collection<NodeRow> all(CatalogView view) {
+    return view.rows(Table.NODES, "").values();
+  }
+
+  /** The nodes that are not being retired, up or down. */
+  static List<NodeRow> staying(CatalogView view) {
+    return all(view).stream().filter(node -> !node.getRetiring()).toList();
+  }
+
+  /** The nodes of the group's members, but for one. */
+  static List<NodeRow> nodesOf(CatalogView view, Shard group, @Nullable Member except) {
+    return group.getMembersList().stream()
+        .filter(member -> !member.equals(except))
+        .map(member -> row(view, member.getNode()))
+        .toList();
+  }
+
+  static NodeRow row(CatalogView view, String address) {
+    return Invariants.present(view.get(Table.NODES, address), "a row for node " + address);
+  }
+
+  static void put(Catalog.Update update, NodeRow.Builder node) {
+    update.put(Table.NODES, node.getAddress(), node.build());
+  }
+
+  /** Whether the member lived on a disk that its node no longer has. */
+  static boolean isLost(CatalogView view, Member member) {
+    return member.getIncarnation() < row(view, member.getNode()).getFirstIncarnation();
+  }
+
+  /** The node that an operator means by a name or an address. */
+  static NodeRow find(CatalogView view, String text) {
+    List<NodeRow> found =
+        all(view).stream()
+            .filter(
+                node ->
+                    List.of(node.getName(), node.getAddress(), node.getClientAddress())
+                        .contains(text))
+            .toList();
+    if (found.isEmpty()) {
+      throw NOT_FOUND.because("there is no node '" + text + "'; `branchgraph status` lists them");
+    } else if (found.size() > 1) {
+      throw INVALID_ARGUMENT.because("several nodes are called '" + text + "'; give an address");
+    }
+    return found.getFirst();
+  }
+}

@@ -1,0 +1,138 @@
+package org.branchgraph.core.cluster;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Load;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** The shards' replicas on one lane, and how busy and large they are. */
+final class ShardSite implements Site {
+  private static final long SAMPLE_NANOS = 900_000_000;
+  private static final double SMOOTHING_SECONDS = 4;
+
+  /** One replica's figures, sampled when a report asks for them. */
+  private static final class Meter {
+    long nanos;
+    long commits;
+    long reads;
+    double commitRate;
+    double readRate;
+    long bytes;
+  }
+
+  private final Rpc rpc;
+  private final Replicas replicas;
+  private final Store store;
+  private final Clock clock;
+  private final Map<Integer, Meter> meters = new HashMap<>();
+
+  ShardSite(Rpc rpc, Replicas replicas, Store store, Clock clock) {
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.store = store;
+    this.clock = clock;
+  }
+
+  @Override
+  public Rpc rpc() {
+    return rpc;
+  }
+
+  @Override
+  public void open(int group, Function<StateMachine, ReplicatedLog> opener) {
+    replicas.open(group, opener::apply);
+    meter(group).nanos = lane().nanos();
+  }
+
+  @Override
+  public ReplicatedLog log(int group) {
+    return replicas.get(group).log();
+  }
+
+  @Override
+  public void forget(int group) {
+    replicas.forget(group);
+    meters.remove(group);
+  }
+
+  @Override
+  public List<Integer> led() {
+    return replicas.all().stream().filter(Replica::isLeader).map(Replica::id).toList();
+  }
+
+  @Override
+  public @Nullable Shard range(int group) {
+    Replica replica = replicas.get(group);
+    return replica.hasState() ? replica.shard() : null;
+  }
+
+  @Override
+  public List<ReplicaReport.Builder> report(Rules rules) {
+    return replicas.all().stream().map(replica -> report(replica, rules)).toList();
+  }
+
+  private ReplicaReport.Builder report(Replica replica, Rules rules) {
+    ReplicaReport.Builder report = ReplicaReport.newBuilder().setGroup(replica.id());
+    if (!replica.hasState()) {
+      return report;
+    }
+    ReplicaStatus status = replica.status(0);
+    Meter meter = sample(replica);
+    report
+        .setServing(replica.isLeader() || !status.getLeader().isEmpty())
+        .setLagMillis(Math.max(0, clock.now() - status.getSafe()) / Stamps.MILLISECOND)
+        .setBytes(meter.bytes)
+        .setCommitsPerSecond((float) meter.commitRate)
+        .setReadsPerSecond((float) meter.readRate);
+    if (replica.isLeader()) {
+      report.setTerm(status.getTerm()).addAllLagging(replica.log().lagging());
+      if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
+        report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
+      }
+      if (meter.bytes > rules.getSplitBytes()) {
+        report.setSizeSplit(SplitPoints.bySize(replica.shard(), this::bytes));
+      }
+    }
+    return report;
+  }
+
+  private Meter sample(Replica replica) {
+    Meter meter = meter(replica.id());
+    long elapsed = lane().nanos() - meter.nanos;
+    if (elapsed >= SAMPLE_NANOS) {
+      double seconds = elapsed / 1e9;
+      double weight = Math.min(1, seconds / SMOOTHING_SECONDS);
+      Load load = replica.load();
+      meter.commitRate += weight * ((load.commits() - meter.commits) / seconds - meter.commitRate);
+      meter.readRate += weight * ((load.reads() - meter.reads) / seconds - meter.readRate);
+      meter.commits = load.commits();
+      meter.reads = load.reads();
+      meter.nanos += elapsed;
+      meter.bytes = bytes(replica.shard().getFrom(), replica.shard().getTo());
+    }
+    return meter;
+  }
+
+  private Meter meter(int group) {
+    return meters.computeIfAbsent(group, unused -> new Meter());
+  }
+
+  private long bytes(long from, long to) {
+    return store.approximateBytes(KeyRange.ofPositions(Column.GRAPH, from, to))
+        + store.approximateBytes(KeyRange.ofPositions(Column.CONTENT, from, to));
+  }
+}

@@ -1,0 +1,157 @@
+package org.branchgraph.core.cluster;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a census into what {@code status} shows. */
+final class StatusReport {
+  private static final int NAMED_MAX = 8;
+  private static final long CLOCK_WARNING_MILLIS = 1000;
+  private static final long LAG_WARNING_MILLIS = 5000;
+
+  private final Census census;
+  private final Map<String, NodeStatus.Builder> nodes = new LinkedHashMap<>();
+  private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
+
+  private StatusReport(Census census) {
+    this.census = census;
+  }
+
+  static ClusterStatus of(Census census, long now) {
+    return new StatusReport(census).build(now);
+  }
+
+  private ClusterStatus build(long now) {
+    census.nodes().forEach(node -> nodes.put(node.getAddress(), describe(node)));
+    census.groups().forEach(group -> status.addShards(describe(group)));
+    nodes.values().stream()
+        .sorted(
+            Comparator.<NodeStatus.Builder>comparingInt(node -> node.getName().length())
+                .thenComparing(NodeStatus.Builder::getName))
+        .forEach(status::addNodes);
+    listProblems();
+    List<ShardStatus> shards = status.getShardsList();
+    return status
+        .setHealthy(shards.stream().allMatch(ShardStatus::getHealthy))
+        .setClusterId(Roster.clusterId(census.view))
+        .setReplicas(census.rules.getReplicas())
+        .setRetentionMillis(census.rules.getRetentionMillis())
+        .setBranches(census.view.countNames())
+        .setLagMillis(shards.stream().mapToLong(ShardStatus::getLagMillis).max().orElse(0))
+        .setChanges(census.view.rows(Changes.TABLE, "").size())
+        .setNow(now)
+        .build();
+  }
+
+  private NodeStatus.Builder describe(NodeRow row) {
+    NodeReport report = census.report(row.getAddress());
+    NodeStatus.Builder node =
+        NodeStatus.newBuilder()
+            .setName(row.getName())
+            .setAddress(row.getClientAddress())
+            .setPeerAddress(row.getAddress())
+            .setHost(row.getHost())
+            .setZone(row.getZone())
+            .setState(stateOf(row, report));
+    if (report != null) {
+      List<ReplicaReport> replicas = report.getReplicasList();
+      node.setClockOffsetMillis(report.getClockOffsetMillis())
+          .setBytes(replicas.stream().mapToLong(ReplicaReport::getBytes).sum())
+          .setReadsPerSecond(replicas.stream().mapToDouble(ReplicaReport::getReadsPerSecond).sum());
+    }
+    return node;
+  }
+
+  private NodeStatus.State stateOf(NodeRow row, @Nullable NodeReport report) {
+    if (census.isRetired(row)) {
+      return NodeStatus.State.RETIRED;
+    } else if (report == null) {
+      return NodeStatus.State.DOWN;
+    } else if (report.getDraining()) {
+      return NodeStatus.State.DRAINING;
+    }
+    return row.getRetiring() ? NodeStatus.State.RETIRING : NodeStatus.State.UP;
+  }
+
+  private ShardStatus.Builder describe(Census.Group group) {
+    ShardStatus.Builder shard =
+        ShardStatus.newBuilder()
+            .setId(group.id())
+            .setFrom(group.row.getFrom())
+            .setTo(group.row.getTo())
+            .setHealthy(group.isWhole())
+            .setLagMillis(group.lagMillis())
+            .setBytes(group.bytes())
+            .setCommitsPerSecond(group.commitsPerSecond())
+            .setReadsPerSecond(group.readsPerSecond())
+            .setChange(group.change == null ? "" : describe(group.change));
+    for (Member member : group.row.getMembersList()) {
+      NodeStatus.Builder node = nodeOf(member);
+      shard.addReplicas(node.setReplicas(node.getReplicas() + 1).getName());
+    }
+    group.behind().forEach(member -> shard.addBehind(nodeOf(member).getName()));
+    Member leader = group.leader();
+    if (leader != null) {
+      NodeStatus.Builder node = nodeOf(leader);
+      node.setLeaders(node.getLeaders() + 1)
+          .setCommitsPerSecond(node.getCommitsPerSecond() + group.commitsPerSecond());
+      shard.setLeader(node.getName());
+    }
+    return shard;
+  }
+
+  private String describe(Change change) {
+    if (change.getChild() != 0) {
+      return "splitting off shard " + change.getChild();
+    }
+    return change.hasJoining()
+        ? "copying to " + nodeOf(change.getJoining()).getName()
+        : "leaving " + nodeOf(change.getLeaving()).getName();
+  }
+
+  private NodeStatus.Builder nodeOf(Member member) {
+    return Invariants.present(nodes.get(member.getNode()), "the node of a member");
+  }
+
+  private void listProblems() {
+    shardProblem("No leader, so no commits", shard -> shard.getLeader().isEmpty());
+    nodeProblem("Not answering", node -> node.getState() == NodeStatus.State.DOWN);
+    shardProblem(
+        "A replica is missing or catching up",
+        shard -> !shard.getLeader().isEmpty() && shard.getBehindCount() > 0);
+    shardProblem(
+        "Weak reads may lag by more than 5 s", shard -> shard.getLagMillis() > LAG_WARNING_MILLIS);
+    nodeProblem(
+        "The machine's clock was more than a second off at start-up; the cluster's is used instead",
+        node -> Math.abs(node.getClockOffsetMillis()) > CLOCK_WARNING_MILLIS);
+  }
+
+  private void shardProblem(String problem, Predicate<ShardStatus> has) {
+    Stream<ShardStatus> shards = status.getShardsList().stream().filter(has);
+    addProblem(problem, shards.map(shard -> Groups.name(shard.getId())).toList());
+  }
+
+  private void nodeProblem(String problem, Predicate<NodeStatus> has) {
+    addProblem(
+        problem, status.getNodesList().stream().filter(has).map(NodeStatus::getName).toList());
+  }
+
+  private void addProblem(String problem, List<String> names) {
+    if (!names.isEmpty()) {
+      String named = String.join(", ", names.subList(0, Math.min(NAMED_MAX, names.size())));
+      String more = names.size() > NAMED_MAX ? " and " + (names.size() - NAMED_MAX) + " more" : "";
+      status.addProblems(problem + ": " + named + more + ".");
+    }
+  }
+}

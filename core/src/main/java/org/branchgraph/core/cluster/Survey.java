@@ -1,0 +1,99 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+
+/**
+ * Asks every node for its report, through relays in a large cluster. It lives on the control lane.
+ */
+final class Survey {
+  static final Method<SurveyRequest, NodeReport> REPORT =
+      new Method<>("cluster.report", SurveyRequest.parser(), NodeReport.parser());
+
+  private static final Method<SurveyRequest, SurveyReply> RELAY =
+      new Method<>("cluster.survey", SurveyRequest.parser(), SurveyReply.parser());
+  private static final int FAN_OUT = 32;
+  private static final long REPORT_MILLIS = 1000;
+  private static final long RELAY_MILLIS = 2 * REPORT_MILLIS;
+
+  private final Rpc rpc;
+  private final Lane lane;
+  private final CatalogService catalog;
+  private final Batcher<Done, Census> rounds;
+  private Set<String> answered = Set.of();
+
+  Survey(Rpc rpc, CatalogService catalog) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    lane = rpc.lane();
+    rounds = new Batcher<>(lane, unused -> take());
+    rpc.serve(
+        RELAY,
+        (slot, request) ->
+            SurveyReply.newBuilder().addAllReports(ask(request.getNodesList())).build());
+  }
+
+  /** The state of the cluster, from reports that were all made after this call. */
+  Census census() {
+    return rounds.submit(DONE).await();
+  }
+
+  private Census take() {
+    CatalogView view = catalog.view();
+    List<String> nodes = Roster.all(view).stream().map(NodeRow::getAddress).toList();
+    List<NodeReport> reports = new ArrayList<>();
+    if (nodes.size() <= FAN_OUT) {
+      reports.addAll(ask(nodes));
+    } else {
+      Promise.awaitAll(
+              Lists.partition(nodes, FAN_OUT).stream()
+                  .map(batch -> lane.spawn(() -> relay(batch)))
+                  .toList())
+          .forEach(reports::addAll);
+    }
+    answered = reports.stream().map(NodeReport::getAddress).collect(Collectors.toSet());
+    return new Census(view, reports);
+  }
+
+  /** A relay that fails, or that cannot reach some nodes, does not make them look dead. */
+  private List<NodeReport> relay(List<String> nodes) {
+    String relay = nodes.stream().filter(answered::contains).findFirst().orElse(nodes.getFirst());
+    SurveyRequest request = SurveyRequest.newBuilder().addAllNodes(nodes).build();
+    Promise<SurveyReply> reply =
+        rpc.call(relay, Exchange.CONTROL_SLOT, RELAY, request, lane.deadline(RELAY_MILLIS));
+    List<NodeReport> reports = new ArrayList<>();
+    if (reply.settle() == null) {
+      reports.addAll(reply.await().getReportsList());
+    }
+    List<String> missing = new ArrayList<>(nodes);
+    reports.forEach(report -> missing.remove(report.getAddress()));
+    reports.addAll(ask(missing));
+    return reports;
+  }
+
+  private List<NodeReport> ask(List<String> nodes) {
+    SurveyRequest request = SurveyRequest.newBuilder().setAsker(rpc.self()).build();
+    Deadline deadline = lane.deadline(REPORT_MILLIS);
+    List<Promise<NodeReport>> replies =
+        nodes.stream()
+            .map(node -> rpc.call(node, Exchange.CONTROL_SLOT, REPORT, request, deadline))
+            .toList();
+    return replies.stream().filter(reply -> reply.settle() == null).map(Promise::await).toList();
+  }
+}

@@ -1,0 +1,150 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+
+/**
+ * Sets the cluster's clock on this node, by a panel of up to five nodes. A running cluster keeps
+ * its time and only drifts towards the panel's own clocks, so that restarting nodes with wrong
+ * clocks cannot age the data. In doubt it takes the lower reading. All figures are offsets from
+ * this node's own clock.
+ */
+final class TimeKeeper {
+  private static final Method<Empty, ClockReading> READ =
+      new Method<>("cluster.clock", Empty.parser(), ClockReading.parser());
+  private static final int PANEL = 5;
+  private static final long ANSWER_MILLIS = 500;
+  private static final long START_MILLIS = 2000;
+  private static final long UNSETTLED_PAUSE_MILLIS = 50;
+  private static final long PAUSE_MILLIS = 2000;
+  private static final long PAUSE_MILLIS_PER_NODE = 10;
+  private static final long DRIFT_MAX = 20 * Stamps.MILLISECOND;
+
+  private final Rpc rpc;
+  private final Lane lane;
+  private final ClusterClock clock;
+  private final CatalogService catalog;
+  private final NodeState state;
+  private final Promise<Done> settled = new Promise<>();
+
+  /** The cluster's time is known to be at least this far ahead. */
+  private final long floor;
+
+  TimeKeeper(NodeParts parts) {
+    rpc = parts.rpc();
+    lane = rpc.lane();
+    clock = parts.clock();
+    catalog = parts.catalog();
+    state = new NodeState(parts.store());
+    floor = state.time() - clock.own();
+    if (state.time() != 0) {
+      clock.setOffset(floor);
+    }
+    rpc.serve(READ, (slot, request) -> reading());
+  }
+
+  private ClockReading reading() {
+    return ClockReading.newBuilder()
+        .setOwn(floor > Stamps.SECOND ? 0 : clock.own())
+        .setCluster(settled.isDone() ? clock.now() : 0)
+        .build();
+  }
+
+  /** Waits until the clock is set. A node that has run before may start with its last time. */
+  void start() {
+    lane.start(this::keepTime);
+    if (state.time() == 0) {
+      settled.await();
+    } else {
+      lane.spawn(() -> settled.await(lane.deadline(START_MILLIS), "other clocks")).settle();
+    }
+  }
+
+  private void keepTime() {
+    for (int tries = 1; ; tries++) {
+      List<String> nodes = Roster.present(catalog.view());
+      consult(panel(nodes, tries > 1 && !settled.isDone()));
+      if (settled.isDone()) {
+        state.setTime(clock.now());
+        lane.sleep(Math.max(PAUSE_MILLIS, nodes.size() * PAUSE_MILLIS_PER_NODE));
+      } else {
+        lane.sleep(Math.min(ANSWER_MILLIS, tries * UNSETTLED_PAUSE_MILLIS));
+      }
+    }
+  }
+
+  /** The catalog's members and the first other nodes; if they fail, any will do. */
+  private List<String> panel(List<String> nodes, boolean any) {
+    List<String> others = new ArrayList<>(nodes);
+    if (any) {
+      Collections.shuffle(others, lane.random());
+    }
+    Stream<String> first =
+        any
+            ? Stream.of(rpc.self())
+            : Groups.require(catalog.view(), CatalogMachine.GROUP).getMembersList().stream()
+                .map(Member::getNode);
+    return Stream.concat(first, others.stream()).distinct().limit(PANEL).toList();
+  }
+
+  private void consult(List<String> panel) {
+    List<Long> own = new ArrayList<>();
+    List<Long> agreed = new ArrayList<>();
+    List<Promise<Done>> calls =
+        panel.stream().map(node -> lane.start(() -> sample(node, own, agreed))).toList();
+    long answers = calls.stream().filter(call -> call.settle() == null).count();
+    if (!agreed.isEmpty()) {
+      long offset = lowerMedian(agreed);
+      set(own.size() == panel.size() ? drifted(offset, own) : offset);
+    } else if (!settled.isDone() && answers > panel.size() / 2) {
+      set(own.isEmpty() ? floor : Math.max(floor, lowerMedian(own)));
+    }
+  }
+
+  private void set(long offset) {
+    clock.setOffset(offset);
+    settled.complete(DONE);
+  }
+
+  /** Leaps only forward, and only as far as every clock agrees. */
+  private static long drifted(long offset, List<Long> own) {
+    long drift = Math.clamp(lowerMedian(own) - offset, -DRIFT_MAX, DRIFT_MAX);
+    return Math.max(offset + drift, Collections.min(own));
+  }
+
+  private void sample(String node, List<Long> own, List<Long> agreed) {
+    long sent = clock.own();
+    Deadline deadline = lane.deadline(ANSWER_MILLIS);
+    ClockReading reading =
+        rpc.call(node, Exchange.CONTROL_SLOT, READ, Empty.getDefaultInstance(), deadline).await();
+    long received = clock.own();
+    // It was read at some time during the call: take the one that asks for the least change.
+    long present = settled.isDone() ? clock.offset() : 0;
+    if (reading.getOwn() != 0) {
+      own.add(Math.clamp(present, reading.getOwn() - received, reading.getOwn() - sent));
+    }
+    if (reading.getCluster() != 0) {
+      agreed.add(Math.clamp(present, reading.getCluster() - received, reading.getCluster() - sent));
+    }
+  }
+
+  static long lowerMedian(List<Long> values) {
+    return values.stream().sorted().toList().get((values.size() - 1) / 2);
+  }
+}

@@ -1,0 +1,118 @@
+package org.branchgraph.core.node;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import io.grpc.MethodDescriptor;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Requests;
+import org.branchgraph.core.access.Authenticator;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Session;
+
+/** One lane's {@link Frontend}: it lets in callers with a good token, and shows out the revoked. */
+final class Entrance implements Frontend {
+  private static final long OPEN_MILLIS = 3000;
+  private static final long IDLE_CHECK_MILLIS = 20;
+
+  private final Gateway gateway;
+  private final Api api;
+  private final Membership membership;
+  private final Authenticator authenticator;
+  private final Set<Visit> visits = new LinkedHashSet<>();
+
+  private final class Visit implements Stream {
+    final String token;
+    final Session session;
+    final Consumer<Failure> ended;
+
+    Visit(String token, Session session, Consumer<Failure> ended) {
+      this.token = token;
+      this.session = session;
+      this.ended = ended;
+    }
+
+    @Override
+    public void receive(Requests requests) {
+      session.receive(requests);
+    }
+
+    @Override
+    public void close() {
+      visits.remove(this);
+      session.close();
+    }
+  }
+
+  Entrance(Gateway gateway, Api api, Membership membership) {
+    this.gateway = gateway;
+    this.api = api;
+    this.membership = membership;
+    authenticator = new Authenticator(gateway.lane(), gateway.catalog());
+  }
+
+  @Override
+  public Lane lane() {
+    return gateway.lane();
+  }
+
+  @Override
+  public Collection<MethodDescriptor<?, ?>> methods() {
+    return api.methods();
+  }
+
+  @Override
+  public Caller authenticate(String token, Deadline deadline) {
+    if (!membership.hasJoined()) {
+      throw UNAVAILABLE.because("this node has not joined its cluster yet");
+    }
+    return authenticator.authenticate(token, deadline);
+  }
+
+  @Override
+  public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline) {
+    return api.call(method, authenticate(token, deadline), request, deadline);
+  }
+
+  @Override
+  public Stream open(String token, Consumer<Replies> replies, Consumer<Failure> ended) {
+    Caller caller = authenticate(token, lane().deadline(OPEN_MILLIS));
+    Visit visit = new Visit(token, gateway.openSession(caller, replies), ended);
+    visits.add(visit);
+    return visit;
+  }
+
+  /** Ends the streams whose token is no longer good. */
+  void recheck() {
+    for (Visit visit : List.copyOf(visits)) {
+      try {
+        authenticator.known(visit.token);
+      } catch (Failure denied) {
+        visit.close();
+        visit.ended.accept(denied);
+      }
+    }
+  }
+
+  /** Sends clients elsewhere, and waits a while for their transactions to end. */
+  Done drain(long millis) {
+    gateway.drain();
+    for (Deadline deadline = lane().deadline(millis); !gateway.isIdle() && !deadline.passed(); ) {
+      lane().sleep(IDLE_CHECK_MILLIS);
+    }
+    return DONE;
+  }
+}
