@@ -1,0 +1,166 @@
+package org.branchgraph.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.ConflictException;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.ExpiredException;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.client.OutcomeUnknownException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.client.UnavailableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a sample of commits: how soon another client sees each, and whether it shows on its own
+ * branch and on no other. May be shared between threads.
+ */
+final class Audit {
+  private static final long SAMPLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final Duration LAG_POLL = Duration.ofMillis(25);
+  private static final long LAG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int SAMPLES_AT_ONCE = 256;
+  private static final int KEPT_MAX = 5_000;
+
+  private record Sample(Scenario scenario, long stamp, WeakEdits.Trace trace) {}
+
+  private final Database observer;
+  private final Scenarios scenarios;
+  private final Findings findings;
+  private final AtomicLong nextSampleAt = new AtomicLong(System.nanoTime());
+  private final Semaphore room = new Semaphore(SAMPLES_AT_ONCE);
+  private final List<Sample> lasting = new ArrayList<>();
+  private final Queue<Runnable> unresolved = new ConcurrentLinkedQueue<>();
+  private final LongAdder readBack = new LongAdder();
+
+  /**
+   * @param observer a client that commits nothing, so that its snapshots are owed nothing
+   */
+  Audit(Database observer, Scenarios scenarios, Findings findings) {
+    this.observer = observer;
+    this.scenarios = scenarios;
+    this.findings = findings;
+  }
+
+  /** Follows this commit if it is time for a sample. Never blocks. */
+  boolean sample(Scenario scenario, long stamp, WeakEdits.@Nullable Trace trace, Tally tally) {
+    long now = System.nanoTime();
+    long next = nextSampleAt.get();
+    if (now < next
+        || !nextSampleAt.compareAndSet(next, now + SAMPLE_GAP_NANOS)
+        || !room.tryAcquire()) {
+      return false;
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            if (trace != null) {
+              keep(new Sample(scenario, stamp, trace));
+            }
+            timeLag(scenario, stamp, now, tally);
+            if (trace != null) {
+              readBackAtStamp(new Sample(scenario, stamp, trace));
+            }
+          } catch (ExpiredException tooLate) {
+            // A stall outlasted a short retention; what lasts is still read back at the end.
+          } catch (RuntimeException e) {
+            judge("reading an edit back", e);
+          } finally {
+            room.release();
+          }
+        });
+    return true;
+  }
+
+  /** A cluster may refuse work. Any other error is a wrong answer. */
+  void judge(String work, Throwable error) {
+    if (!(error instanceof UnavailableException
+        || error instanceof OutcomeUnknownException
+        || error instanceof ConflictException)) {
+      findings.add(work + " failed: " + error);
+    }
+  }
+
+  void resolveLater(OutcomeUnknownException unknown, Runnable ifCommitted) {
+    unresolved.add(() -> Patience.resolve(unknown).ifPresent(stamp -> ifCommitted.run()));
+  }
+
+  void awaitSamples() {
+    room.acquireUninterruptibly(SAMPLES_AT_ONCE);
+    room.release(SAMPLES_AT_ONCE);
+  }
+
+  /** Once the traffic has stopped: settles outcomes, and returns how many edits were read back. */
+  long finish() {
+    awaitSamples();
+    Tasks.forEach(List.copyOf(unresolved), 64, Runnable::run);
+    Tasks.forEach(
+        lasting,
+        64,
+        sample -> {
+          if (!Patience.read(sample.scenario.branch(), sample.trace.shows()::test)) {
+            report(sample, "is lost");
+          }
+          readBack.increment();
+        });
+    return readBack.sum();
+  }
+
+  /** The lag is the time from the acknowledgement to the last snapshot that lacked the commit. */
+  private void timeLag(Scenario scenario, long stamp, long acknowledgedAt, Tally tally) {
+    Branch branch = observer.branch(scenario.branch().info());
+    for (long lag; (lag = System.nanoTime() - acknowledgedAt) < LAG_WAIT_NANOS; ) {
+      try (Transaction tx = branch.transaction(Isolation.WEAK)) {
+        if (tx.snapshot() >= stamp) {
+          return;
+        }
+      }
+      if (tally.covers(acknowledgedAt)) {
+        tally.raise(Tally.Max.LAG_NANOS, lag);
+      }
+      Tasks.sleep(LAG_POLL);
+    }
+  }
+
+  private void readBackAtStamp(Sample sample) {
+    Predicate<Transaction> shows = sample.trace.shows();
+    try (Transaction tx = sample.scenario.branch().transactionAt(sample.stamp)) {
+      if (!shows.test(tx)) {
+        report(sample, "is not in the snapshot at its own stamp");
+      }
+    }
+    Branch sibling = scenarios.siblingOf(sample.scenario);
+    if (sample.trace.isUnique() && sibling.run(Isolation.STRONG, shows::test)) {
+      report(sample, "shows on " + sibling);
+    }
+    readBack.increment();
+  }
+
+  private synchronized void keep(Sample sample) {
+    if (!sample.trace.lasts()) {
+      return;
+    }
+    if (lasting.size() < KEPT_MAX) {
+      lasting.add(sample);
+    } else {
+      lasting.set(ThreadLocalRandom.current().nextInt(KEPT_MAX), sample);
+    }
+  }
+
+  private void report(Sample sample, String problem) {
+    findings.add(
+        "%s, acknowledged on %s at %d, %s"
+            .formatted(
+                sample.trace.description(), sample.scenario.branch(), sample.stamp, problem));
+  }
+}

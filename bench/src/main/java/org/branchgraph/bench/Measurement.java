@@ -1,0 +1,202 @@
+package org.branchgraph.bench;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.branchgraph.bench.Tally.Sum;
+import org.branchgraph.client.Database;
+
+/** Finds the load to offer, if the workload leaves that open, and measures at it. */
+final class Measurement {
+  private static final int WARMUP_CLIENTS = 128;
+  private static final double TRIAL_SECONDS_MAX = 4;
+  private static final int ATTEMPTS_MAX = 6;
+  private static final double STEP_DOWN = 0.8;
+  private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int QUIET_FORKS = 20;
+
+  private final Workload workload;
+  private final Database database;
+  private final Database observer;
+  private final Team team;
+  private final Servers servers;
+  private final Findings findings;
+  private final Result result;
+  private final Consumer<String> progress;
+  private final SplittableRandom seeds;
+
+  Measurement(
+      Workload workload,
+      Database database,
+      Database observer,
+      Team team,
+      Servers servers,
+      Findings findings,
+      Result result,
+      Consumer<String> progress) {
+    this.workload = workload;
+    this.database = database;
+    this.observer = observer;
+    this.team = team;
+    this.servers = servers;
+    this.findings = findings;
+    this.result = result;
+    this.progress = progress;
+    this.seeds = new SplittableRandom(workload.seed() * 1_000_003 + team.part());
+  }
+
+  /** The period that counts, and the branches that it ran on. */
+  record Outcome(Tally tally, Scenarios scenarios) {}
+
+  /**
+   * The mix adds links to its hot entities, so reads grow dearer as it runs. Each attempt therefore
+   * gets new forks, and how long the search took has no bearing on the result.
+   */
+  Outcome run(Supplier<Scenarios> forks) {
+    Integer clients = workload.clients();
+    Double commitsPerSecond = workload.commitsPerSecond();
+    if (clients != null) {
+      return measure(forks.get(), new Traffic.Closed(clients));
+    }
+    double commitShare = workload.mix().commitShare();
+    if (commitsPerSecond != null) {
+      return measure(forks.get(), new Traffic.Open(commitsPerSecond / commitShare, false));
+    }
+    double rate = search(forks.get());
+    List<String> stepDowns = new ArrayList<>();
+    // A kill is expected to break the limits, so it is no reason to step down.
+    int attempts = workload.killNodeAtSecond() == null ? ATTEMPTS_MAX : 1;
+    for (int attempt = 1; ; attempt++, rate *= STEP_DOWN) {
+      boolean last = attempt == attempts;
+      Outcome outcome = measure(forks.get(), new Traffic.Open(rate, !last));
+      List<String> misses = outcome.tally.misses();
+      if (last || misses.isEmpty()) {
+        result.put("offered_commits_per_second", rate * commitShare);
+        result.put("step_downs", stepDowns);
+        return outcome;
+      }
+      stepDowns.add(describe(rate) + ": " + String.join(", ", misses));
+      progress.accept("The limits were missed at " + stepDowns.getLast() + ". Stepping down.");
+      discard(outcome.scenarios);
+    }
+  }
+
+  private double search(Scenarios scenarios) {
+    var audit = new Audit(observer, scenarios, findings);
+    var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
+    double trialSeconds = Math.min(TRIAL_SECONDS_MAX, workload.seconds());
+    progress.accept("Warming up, then searching for the highest rate within the limits");
+    var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());
+    Tally warm = traffic.run(crowd, workload.warmupSeconds(), trialSeconds / 2, tally -> {});
+    double rate =
+        RateSearch.highest(
+            warm.perSecond(Sum.ANSWERED), offered -> sustains(traffic, offered, trialSeconds));
+    check(scenarios, audit);
+    discard(scenarios);
+    return rate;
+  }
+
+  /** One pause can spoil so short a trial, so a rate that fails gets a second one. */
+  private boolean sustains(Traffic traffic, double rate, double seconds) {
+    for (int trial = 0; trial < 2; trial++) {
+      Tally tally = traffic.run(new Traffic.Open(rate, true), seconds / 4, seconds, counted -> {});
+      List<String> misses = tally.misses();
+      String verdict = misses.isEmpty() ? "within the limits" : String.join(", ", misses);
+      progress.accept("  " + describe(rate) + ": " + verdict);
+      if (misses.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Outcome measure(Scenarios scenarios, Traffic.Load load) {
+    var audit = new Audit(observer, scenarios, findings);
+    var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
+    var spending = new Spending(servers);
+    progress.accept(
+        "Warming up at "
+            + switch (load) {
+              case Traffic.Open open -> describe(open.operationsPerSecond());
+              case Traffic.Closed closed -> closed.clients() + " clients";
+            });
+    Tally tally =
+        traffic.run(
+            load,
+            workload.warmupSeconds(),
+            workload.seconds(),
+            counted -> watch(traffic, counted, spending));
+    if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
+      timeQuietForks(scenarios, tally);
+    }
+    result.putTraffic(tally);
+    result.putSpending(spending, tally.get(Sum.COMMITS));
+    result.put("fork_all_seconds", scenarios.forkSeconds());
+    check(scenarios, audit);
+    return new Outcome(tally, scenarios);
+  }
+
+  /** Accounts for processor time over exactly the counted period, and kills a node if asked. */
+  private void watch(Traffic traffic, Tally tally, Spending spending) {
+    Runnable sample = team.isFirst() ? spending::sample : () -> {};
+    Tasks.sleepUntil(tally.from());
+    long clientCpu = ownCpuNanos();
+    sample.run();
+    progress.accept("Measuring for %.0f s from %s".formatted(tally.seconds(), Instant.now()));
+    Double killAt = workload.killNodeAtSecond();
+    if (killAt != null) {
+      sampleUntil(tally.from() + (long) (killAt * 1e9), traffic, sample);
+      String node = spending.killBusiest();
+      result.put("killed_node", node);
+      progress.accept("Killed " + node);
+    }
+    sampleUntil(tally.to(), traffic, sample);
+    tally.add(Sum.CLIENT_CPU_NANOS, ownCpuNanos() - clientCpu);
+  }
+
+  private static void sampleUntil(long end, Traffic traffic, Runnable sample) {
+    do {
+      Tasks.sleepUntil(Math.min(end, System.nanoTime() + SAMPLE_NANOS));
+      sample.run();
+    } while (System.nanoTime() < end && !traffic.isStopped());
+  }
+
+  /** Without churn no fork happens during the mix, so some are timed after it. */
+  private void timeQuietForks(Scenarios scenarios, Tally tally) {
+    for (int i = 0; i < QUIET_FORKS; i++) {
+      String name = scenarios.prefix() + "quiet-" + i;
+      long start = System.nanoTime();
+      scenarios.main().branch().fork(name);
+      tally.time(Tally.Kind.FORK, System.nanoTime() - start);
+      Patience.delete(database, name);
+    }
+  }
+
+  private void check(Scenarios scenarios, Audit audit) {
+    progress.accept("Checking the answers");
+    result.add("edits_read_back", team.sum("edits", audit.finish()));
+    result.add("amounts_checked", team.sum("amounts", Amounts.check(scenarios, team, findings)));
+  }
+
+  private void discard(Scenarios scenarios) {
+    if (team.isFirst()) {
+      scenarios.deleteForks(database);
+    }
+  }
+
+  private String describe(double operationsPerSecond) {
+    double share = workload.mix().commitShare();
+    return share == 0
+        ? String.format(Locale.ROOT, "%,.0f reads/s", operationsPerSecond)
+        : String.format(Locale.ROOT, "%,.0f commits/s", operationsPerSecond * share);
+  }
+
+  private static long ownCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+}

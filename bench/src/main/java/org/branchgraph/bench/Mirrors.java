@@ -1,0 +1,65 @@
+package org.branchgraph.bench;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.branchgraph.client.Database;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Moved;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Workers;
+
+/** Syncs a cluster's branches to a partner, and compares the two. */
+public final class Mirrors {
+  private static final int CALLS_AT_ONCE = 16;
+
+  private final Database source;
+  private final Database partner;
+  private final String origin;
+
+  /** The mirror of a branch is named {@code origin/branch}. */
+  public Mirrors(Database source, Database partner, String origin) {
+    this.source = source;
+    this.partner = partner;
+    this.origin = origin;
+  }
+
+  public String mirrorOf(String branch) {
+    return origin + "/" + branch;
+  }
+
+  /**
+   * @param branches names or globs
+   * @param chunkSize 0 for the default
+   */
+  public Pump.Result sync(List<String> branches, int chunkSize, Consumer<Moved> progress) {
+    return new Pump(source::call, Workers.threads(CALLS_AT_ONCE))
+        .sync(partner::call, origin, branches, chunkSize, progress);
+  }
+
+  /** Reports each branch whose mirror has another digest, and returns the source's digests. */
+  public Map<String, Inspector.Digest> compare(List<String> branches, Findings findings) {
+    var mirrored =
+        CompletableFuture.supplyAsync(
+            () -> digests(partner, branches.stream().map(this::mirrorOf).toList()),
+            Thread::startVirtualThread);
+    Map<String, Inspector.Digest> originals = digests(source, branches);
+    originals.forEach(
+        (branch, original) -> {
+          Inspector.Digest mirror = mirrored.join().get(mirrorOf(branch));
+          if (mirror == null || !mirror.digest().equals(original.digest())) {
+            findings.add("%s has %s, but its mirror has %s".formatted(branch, original, mirror));
+          }
+        });
+    return originals;
+  }
+
+  public static Inspector inspector(Database database) {
+    return new Inspector(database::call, Workers.threads(CALLS_AT_ONCE));
+  }
+
+  private static Map<String, Inspector.Digest> digests(Database database, List<String> branches) {
+    return inspector(database).digests(branches, 0);
+  }
+}

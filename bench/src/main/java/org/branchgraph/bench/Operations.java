@@ -1,0 +1,229 @@
+package org.branchgraph.bench;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.branchgraph.bench.Tally.Kind;
+import org.branchgraph.bench.Tally.Sum;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Link;
+import org.branchgraph.client.LinkedEntity;
+import org.branchgraph.client.OutcomeUnknownException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.client.Traversal;
+import org.jspecify.annotations.Nullable;
+
+/** Draws the mix's operations, sends them, and accounts for the answers. Belongs to one thread. */
+final class Operations {
+  private static final int UPSTREAM_ENTITIES = 1_000;
+  private static final String HUB_LINK = "reports";
+
+  private final Workload workload;
+  private final Draws draws;
+  private final WeakEdits edits;
+  private final Audit audit;
+  private final Tally tally;
+  private final double[] weights;
+
+  Operations(Workload workload, Draws draws, WeakEdits edits, Audit audit, Tally tally) {
+    this.workload = workload;
+    this.draws = draws;
+    this.edits = edits;
+    this.audit = audit;
+    this.tally = tally;
+    Workload.Mix mix = workload.mix();
+    this.weights = new double[] {mix.weakEdit(), mix.weakRead(), mix.strong()};
+  }
+
+  /** Starts one operation. The future completes normally once it has been accounted for. */
+  CompletableFuture<?> start(long due) {
+    Scenario scenario = draws.scenario();
+    return switch (draws.weighted(weights)) {
+      case 0 -> edit(scenario, due);
+      case 1 ->
+          draws.chance(workload.weakRead().upstreamShare())
+              ? traceUpstream(scenario, due)
+              : read(scenario, due);
+      default -> transfer(scenario, due);
+    };
+  }
+
+  private CompletableFuture<?> edit(Scenario scenario, long due) {
+    Transaction tx = scenario.branch().transaction(Isolation.WEAK);
+    WeakEdits.Trace trace = edits.addTo(tx, scenario);
+    return tx.commitAsync()
+        .handle(
+            (stamp, error) -> {
+              if (endCommit(Kind.WEAK_EDIT, scenario, due, error)
+                  && !audit.sample(scenario, stamp, trace, tally)) {
+                trace.ifUnsampled().run();
+              }
+              return true;
+            });
+  }
+
+  private CompletableFuture<?> read(Scenario scenario, long due) {
+    String id = Basin.id(draws.entity());
+    boolean content = draws.chance(workload.weakRead().contentShare());
+    int hops = workload.weakRead().hops();
+    CompletableFuture<Integer> links =
+        hops == 1
+            ? scenario
+                .branch()
+                .readAsync(id, content)
+                .thenApply(this::linksOf)
+                .thenApply(List::size)
+            : scenario
+                .branch()
+                .runAsync(
+                    Isolation.WEAK,
+                    tx -> follow(tx, List.of(id), new HashSet<>(Set.of(id)), hops, content));
+    return links.handle(
+        (count, error) -> {
+          if (end(Kind.WEAK_READ, due, error) && tally.covers(due)) {
+            tally.add(Sum.LINK_READS, 1);
+            tally.add(Sum.LINKS_READ, count);
+          }
+          return true;
+        });
+  }
+
+  /** Reads the entities and those that they link to, and returns how many links that showed. */
+  private CompletableFuture<Integer> follow(
+      Transaction tx, List<String> ids, Set<String> seen, int hops, boolean content) {
+    return tx.getLinkedAsync(ids, content)
+        .thenCompose(
+            found -> {
+              List<Link> links = found.stream().flatMap(one -> linksOf(one).stream()).toList();
+              List<String> next = links.stream().map(Link::target).filter(seen::add).toList();
+              return hops == 1 || next.isEmpty()
+                  ? CompletableFuture.completedFuture(links.size())
+                  : follow(tx, next, seen, hops - 1, false).thenApply(more -> more + links.size());
+            });
+  }
+
+  private CompletableFuture<?> traceUpstream(Scenario scenario, long due) {
+    int entity = draws.entity();
+    Traversal walk = Traversal.in(Basin.id(entity)).limit(UPSTREAM_ENTITIES);
+    return scenario
+        .branch()
+        .runAsync(Isolation.WEAK, tx -> tx.traverseAsync(walk))
+        .thenAccept(
+            ids -> {
+              // Every live entity is reached from root, so an unfinished trace is a full one.
+              if (ids.size() != UPSTREAM_ENTITIES && !ids.contains("root")) {
+                throw new IllegalStateException(
+                    "the trace from " + Basin.id(entity) + " ended after " + ids.size());
+              }
+            })
+        .handle((done, error) -> end(Kind.UPSTREAM, due, error));
+  }
+
+  private CompletableFuture<?> transfer(Scenario scenario, long due) {
+    Workload.Strong strong = workload.strong();
+    var transfer =
+        new Transfer(
+            draws.distinctEntities(strong.reads()), strong.writes(), draws.random().nextInt(1, 11));
+    String hub = draws.chance(strong.hubLinkShare()) ? Basin.id(draws.hub()) : null;
+    List<String> ids = Arrays.stream(transfer.entities).mapToObj(Basin::id).toList();
+    var attempts = new AtomicInteger();
+    return scenario
+        .branch()
+        .runAsync(
+            Isolation.STRONG,
+            tx -> {
+              attempts.incrementAndGet();
+              return tx.getManyAsync(ids, false)
+                  .thenCompose(found -> commitTransfer(tx, transfer, found, hub));
+            })
+        .handle(
+            (stamp, error) -> {
+              if (endCommit(Kind.STRONG, scenario, due, error)) {
+                transfer.book(scenario);
+                audit.sample(scenario, stamp, null, tally);
+              } else if (causeOf(error) instanceof OutcomeUnknownException unknown) {
+                audit.resolveLater(unknown, () -> transfer.book(scenario));
+              }
+              if (tally.covers(due)) {
+                tally.add(Sum.STRONG_ATTEMPTS, attempts.get());
+                tally.add(Sum.STRONG_RETRIES, attempts.get() - 1);
+              }
+              return true;
+            });
+  }
+
+  /** The first of the entities gives {@code amount} to each other one that is written. */
+  private record Transfer(int[] entities, int writes, long amount) {
+    long change(int index) {
+      return index == 0 ? -amount * (writes - 1) : amount;
+    }
+
+    void book(Scenario scenario) {
+      for (int i = 0; i < writes; i++) {
+        scenario.move(entities[i], change(i));
+      }
+    }
+  }
+
+  private CompletableFuture<Long> commitTransfer(
+      Transaction tx, Transfer transfer, List<Optional<Entity>> found, @Nullable String hub) {
+    List<Entity> entities = found.stream().map(this::checked).toList();
+    for (int i = 0; i < transfer.writes; i++) {
+      long amount = Basin.amountOf(entities.get(i)) + transfer.change(i);
+      tx.set(entities.get(i).id(), Map.of(Basin.AMOUNT, amount));
+    }
+    if (hub != null) {
+      tx.link(entities.getFirst().id(), HUB_LINK, hub);
+    }
+    return tx.commitAsync();
+  }
+
+  private List<Link> linksOf(Optional<LinkedEntity> found) {
+    checked(found.map(LinkedEntity::entity));
+    return found.orElseThrow().links();
+  }
+
+  private Entity checked(Optional<Entity> found) {
+    Entity entity = found.orElseThrow(() -> new IllegalStateException("a live entity is missing"));
+    if (entity.props().size() < workload.graph().propsPerEntity()) {
+      throw new IllegalStateException(entity.id() + " has only the props " + entity.props());
+    }
+    return entity;
+  }
+
+  private boolean endCommit(Kind kind, Scenario scenario, long due, @Nullable Throwable error) {
+    if (!end(kind, due, error)) {
+      scenario.refused(due);
+      return false;
+    }
+    long now = System.nanoTime();
+    long gap = scenario.committed(due, now);
+    if (tally.covers(due)) {
+      tally.raise(Tally.Max.COMMIT_GAP_NANOS, Math.min(gap, now - tally.from()));
+    }
+    return true;
+  }
+
+  /** Returns whether the operation succeeded. */
+  private boolean end(Kind kind, long due, @Nullable Throwable error) {
+    Throwable cause = causeOf(error);
+    if (cause == null) {
+      tally.answered(kind, due, System.nanoTime());
+      return true;
+    }
+    tally.refused(due, String.valueOf(cause.getMessage()));
+    audit.judge(Tally.nameOf(kind), cause);
+    return false;
+  }
+
+  private static @Nullable Throwable causeOf(@Nullable Throwable error) {
+    return error instanceof CompletionException ? error.getCause() : error;
+  }
+}

@@ -1,0 +1,107 @@
+package org.branchgraph.bench;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.client.Config;
+import org.branchgraph.client.Database;
+
+/** Nodes anywhere, read through their metrics. */
+final class RemoteServers implements Servers {
+  private static final int METRICS_PORT_OFFSET = 2;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Config config;
+  private final List<NodeStatus> nodes;
+  private final HttpClient http;
+
+  RemoteServers(Database database) {
+    this.config = database.config();
+    this.nodes =
+        database
+            .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+            .getNodesList();
+    var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    this.http = (config.ca().isEmpty() ? http : http.sslContext(trusting(config.ca()))).build();
+  }
+
+  @Override
+  public Map<String, Usage> usage() {
+    Map<String, Usage> usage = new ConcurrentHashMap<>();
+    Tasks.forEach(
+        nodes, 256, node -> scrape(node.getAddress()).ifPresent(u -> usage.put(node.getName(), u)));
+    return usage;
+  }
+
+  @Override
+  public void kill(String node) {
+    throw new UnsupportedOperationException("only a local cluster's nodes can be killed");
+  }
+
+  private Optional<Usage> scrape(String address) {
+    int colon = address.lastIndexOf(':');
+    int port = Integer.parseInt(address.substring(colon + 1)) + METRICS_PORT_OFFSET;
+    String scheme = config.ca().isEmpty() ? "http://" : "https://";
+    var request =
+        HttpRequest.newBuilder(
+                URI.create(scheme + address.substring(0, colon) + ":" + port + "/metrics"))
+            .header("Authorization", "Bearer " + config.token())
+            .timeout(TIMEOUT);
+    try {
+      HttpResponse<String> response =
+          http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+      if (response.statusCode() != 200) {
+        return Optional.empty();
+      }
+      String text = response.body();
+      return Optional.of(
+          new Usage(
+              metric(text, "process_cpu_seconds_total"),
+              (long) metric(text, "process_disk_written_bytes_total"),
+              (long) metric(text, "process_resident_memory_bytes")));
+    } catch (CompletionException down) {
+      return Optional.empty();
+    }
+  }
+
+  private static SSLContext trusting(String authority) {
+    try {
+      var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      var pem = ByteString.copyFromUtf8(authority).newInput();
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException("the \"ca\" in client.json is no certificate", e);
+    }
+  }
+
+  private static double metric(String text, String name) {
+    return text.lines()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .sum();
+  }
+}

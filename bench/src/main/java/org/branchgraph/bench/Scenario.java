@@ -1,0 +1,62 @@
+package org.branchgraph.bench;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.branchgraph.client.Branch;
+import org.jspecify.annotations.Nullable;
+
+/** A branch under load, and what this process has done to it. May be shared between threads. */
+final class Scenario {
+  record AddedLink(String source, String target, String key) {}
+
+  private final Branch branch;
+  private final Map<Integer, Long> moved = new ConcurrentHashMap<>();
+  private final Set<Long> removedLinks = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable AddedLink> spareLink = new AtomicReference<>();
+  private long lastCommitAt = Long.MIN_VALUE;
+  private long firstRefusedDue = Long.MAX_VALUE;
+
+  Scenario(Branch branch) {
+    this.branch = branch;
+  }
+
+  Branch branch() {
+    return branch;
+  }
+
+  void move(int entity, long amount) {
+    moved.merge(entity, amount, Long::sum);
+  }
+
+  /** By entity, the sum of what committed transactions have added to its amount. */
+  Map<Integer, Long> moved() {
+    return moved;
+  }
+
+  /** Whether the basin's link is still there; if so, the caller is the one to remove it. */
+  boolean claimLink(int entity, int key) {
+    return removedLinks.add((long) entity << Integer.SIZE | key);
+  }
+
+  void offerSpareLink(AddedLink link) {
+    spareLink.set(link);
+  }
+
+  @Nullable AddedLink takeSpareLink() {
+    return spareLink.getAndSet(null);
+  }
+
+  synchronized void refused(long due) {
+    firstRefusedDue = Math.min(firstRefusedDue, due);
+  }
+
+  /** Returns for how long a commit was wanted here and none was acknowledged. */
+  synchronized long committed(long due, long now) {
+    long gap = now - Math.max(lastCommitAt, Math.min(due, firstRefusedDue));
+    lastCommitAt = now;
+    firstRefusedDue = Long.MAX_VALUE;
+    return gap;
+  }
+}

@@ -1,0 +1,28 @@
+package org.branchgraph.bench;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+
+/** Runs the system's small programs. */
+public final class Tools {
+  private Tools() {}
+
+  /** Runs a program to its end, and throws its output if it fails. */
+  public static void run(String... command) {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IOException(command[0] + " failed: " + output.strip());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Confines this process's threads, and those it starts later, to cores such as {@code 0-3}. */
+  public static void pinThisProcess(String cores) {
+    run("taskset", "-a", "-p", "-c", cores, Long.toString(ProcessHandle.current().pid()));
+  }
+}

@@ -1,0 +1,31 @@
+package org.branchgraph.bench;
+
+import org.branchgraph.client.Config;
+import org.branchgraph.local.LocalCluster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a workload runs.
+ *
+ * @param local the cluster's processes, if it was started for this run
+ * @param partner the cluster to sync to, for a workload that syncs
+ * @param run starts the names of the run's branches
+ * @param part which of the {@code parts} generator processes this is, from 0
+ * @param loaded whether {@code main} holds the workload's basin already
+ */
+public record Venue(
+    Config config,
+    @Nullable LocalCluster local,
+    @Nullable Config partner,
+    String run,
+    int part,
+    int parts,
+    boolean loaded) {
+  /** Short enough that a pass finds the garbage during a run. */
+  public static final String RETENTION = "10s";
+
+  public static Venue of(LocalCluster cluster, @Nullable LocalCluster partner) {
+    Config mirror = partner == null ? null : Config.load(partner.clientConfig());
+    return new Venue(Config.load(cluster.clientConfig()), cluster, mirror, "bench", 0, 1, false);
+  }
+}
