@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-client</artifactId>
     </dependency>
     <dependency>

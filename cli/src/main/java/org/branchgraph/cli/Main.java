@@ -36,6 +36,9 @@ import picocli.CommandLine.ScopeType;
       // Keeping and copying them.
 
       // Measuring and testing.
+      DemoCommand.class,
+      BenchCommand.class,
+      TortureCommand.class,
     })
 public final class Main {
   private Main() {}

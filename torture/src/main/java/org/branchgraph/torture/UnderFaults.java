@@ -1,0 +1,148 @@
+package org.branchgraph.torture;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.bench.Mirrors;
+import org.branchgraph.bench.Passes;
+import org.branchgraph.bench.Patience;
+import org.branchgraph.bench.Tasks;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.torture.check.Verdict.Evidence;
+import org.branchgraph.torture.fault.FaultKind;
+import org.branchgraph.torture.work.Recorder;
+import org.branchgraph.torture.work.Revivals;
+import org.branchgraph.torture.work.Transactions;
+
+/** The scenarios in which clients keep working for a set time while faults come and go. */
+final class UnderFaults {
+  /** With a longer one, garbage would not fall due within a run. */
+  private static final Duration RETENTION_MAX = Duration.ofSeconds(30);
+
+  private static final List<FaultKind> PARTNER_FAULTS = List.of(FaultKind.KILL, FaultKind.RESTART);
+
+  private final Stage stage;
+  private final Recorder recorder;
+  private final Database database;
+  private final SplittableRandom seeds;
+  private final Duration retention;
+  private final Map<Evidence, Long> least = new EnumMap<>(Evidence.class);
+
+  UnderFaults(Stage stage, Recorder recorder) {
+    this.stage = stage;
+    this.recorder = recorder;
+    this.database = stage.source().database();
+    this.seeds = new SplittableRandom(stage.seed());
+    ClusterStatus status =
+        database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+    this.retention = Duration.ofMillis(status.getRetentionMillis());
+  }
+
+  /** Returns the evidence that the history must hold. */
+  Map<Evidence, Long> mixed() {
+    Stage.Side partner = stage.partner();
+    Mirrors mirrors =
+        partner == null ? null : new Mirrors(database, partner.database(), recorder.name("origin"));
+    try (var transactions = new Transactions(recorder, database, seeds.split())) {
+      List<Runnable> loops = transactions.loops();
+      demandPerMinute(300, Evidence.STRONG_COMMITS, Evidence.WEAK_COMMITS, Evidence.WEAK_READS);
+      demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
+      Runnable syncAgain = () -> {};
+      if (partner != null && mirrors != null) {
+        loops.addAll(transactions.mirrorLoops(mirrors, partner.database()));
+        loops.add(faultsOn(partner, PARTNER_FAULTS, recorder::isStopped, Duration.ofSeconds(10)));
+        demandPerMinute(3, Evidence.SYNCS, Evidence.MIRROR_READS);
+        syncAgain = () -> transactions.finishMirrors(mirrors, partner.database());
+      }
+      Revivals revivals = null;
+      if (retention.compareTo(RETENTION_MAX) <= 0) {
+        revivals = new Revivals(recorder, database, retention, 400);
+        loops.addAll(revivals.loops(24, seeds));
+        demandPerMinute(6, Evidence.GROUPS_KEPT, Evidence.GROUPS_COLLECTED);
+      } else {
+        stage.progress().accept("Skipping revivals, which need a retention of at most 30 s");
+      }
+      runWithFaults(loops);
+      syncAgain.run();
+      transactions.finish();
+      deleteStrayForks();
+      if (revivals != null) {
+        // A mirror's base is pinned at the source, along with what was reachable then.
+        revivals.finish(
+            mirrors == null ? () -> {} : () -> mirrors.sync(List.of("main"), 0, moved -> {}));
+      }
+    }
+    return least;
+  }
+
+  Map<Evidence, Long> collector() {
+    if (retention.compareTo(RETENTION_MAX) > 0) {
+      throw new IllegalArgumentException("this scenario needs a retention of at most 30 s");
+    }
+    var revivals = new Revivals(recorder, database, retention, stage.scaled(20_000, 100));
+    demandPerMinute(20, Evidence.GROUPS_KEPT, Evidence.GROUPS_COLLECTED);
+    runWithFaults(new ArrayList<>(revivals.loops(stage.scaled(100, 30), seeds)));
+    deleteStrayForks();
+    revivals.finish(() -> {});
+    return least;
+  }
+
+  private void runWithFaults(List<Runnable> loops) {
+    stage
+        .progress()
+        .accept("Running for " + stage.duration().toSeconds() + " s from " + Instant.now());
+    long end = System.nanoTime() + stage.duration().toNanos();
+    Runnable faults =
+        faultsOn(stage.source(), stage.faults(), () -> System.nanoTime() > end, Duration.ZERO);
+    loops.add(
+        () -> {
+          try {
+            faults.run();
+            Tasks.sleepUntil(end);
+          } finally {
+            recorder.stop();
+          }
+        });
+    try (var passes = new Passes(database)) {
+      Tasks.together(loops);
+    }
+    stage.progress().accept("Reading everything back, and waiting for the garbage to go");
+  }
+
+  private Runnable faultsOn(
+      Stage.Side side, List<FaultKind> kinds, BooleanSupplier enough, Duration gap) {
+    Consumer<String> progress =
+        side == stage.source()
+            ? stage.progress()
+            : line -> stage.progress().accept(line + " (partner)");
+    return side.nemesis(recorder.history(), seeds.split(), progress)
+        .<Runnable>map(nemesis -> () -> nemesis.run(nemesis.possible(kinds), gap, enough))
+        .orElse(() -> {});
+  }
+
+  /** A fork whose reply was lost exists, and keeps what was reachable when it was made. */
+  private void deleteStrayForks() {
+    Patience.get(database::branches).stream()
+        .map(Branch::name)
+        .filter(
+            name ->
+                name.startsWith(recorder.name("fork")) || name.startsWith(recorder.name("revival")))
+        .forEach(name -> Patience.delete(database, name));
+  }
+
+  private void demandPerMinute(long count, Evidence... kinds) {
+    for (Evidence kind : kinds) {
+      least.put(kind, Math.max(1, count * stage.duration().toSeconds() / 60));
+    }
+  }
+}

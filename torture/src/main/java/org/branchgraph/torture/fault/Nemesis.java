@@ -1,0 +1,316 @@
+package org.branchgraph.torture.fault;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.bench.Patience;
+import org.branchgraph.bench.Tasks;
+import org.branchgraph.client.BranchgraphException;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.UnavailableException;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.LocalNode;
+import org.branchgraph.torture.check.Event;
+import org.branchgraph.torture.check.Event.Surprise;
+import org.branchgraph.torture.check.History;
+
+/**
+ * Injects one fault at a time, and waits until the cluster has recovered from it. It plays the part
+ * of a service manager, which starts a process again, and of no other operator.
+ */
+public final class Nemesis {
+  private static final Duration RECOVERY_MAX = Duration.ofMinutes(2);
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** Longer than weak reads may lag, so that a failover that is too slow shows. */
+  private static final Duration LONG_HOLD = Duration.ofSeconds(7);
+
+  /** The time that a node gets to notice that it is cut off. */
+  private static final Duration NOTICE = Duration.ofSeconds(3);
+
+  private final LocalCluster cluster;
+  private final Database database;
+  private final History history;
+  private final SplittableRandom random;
+  private final Consumer<String> progress;
+  private final Firewall firewall = new Firewall();
+
+  /** A node that finds its data damaged or outdated may stop, once, to set it aside. */
+  private final Set<LocalNode> mayStop = new HashSet<>();
+
+  private String current = "";
+
+  public Nemesis(
+      LocalCluster cluster,
+      Database database,
+      History history,
+      SplittableRandom random,
+      Consumer<String> progress) {
+    this.cluster = cluster;
+    this.database = database;
+    this.history = history;
+    this.random = random;
+    this.progress = progress;
+  }
+
+  /** Those of the kinds that this machine and this cluster allow. Says why it skips the others. */
+  public List<FaultKind> possible(List<FaultKind> kinds) {
+    List<FaultKind> possible = new ArrayList<>(kinds);
+    if (kinds.stream().anyMatch(FaultKind::needsFirewall)) {
+      Optional<String> obstacle = firewall.obstacle();
+      obstacle.ifPresent(
+          why -> progress.accept("Skipping partitions, which need nftables: " + why));
+      possible.removeIf(kind -> obstacle.isPresent() && kind.needsFirewall());
+    }
+    if (cluster.nodes().size() <= status().getReplicas() && possible.remove(FaultKind.MOVE)) {
+      progress.accept("Skipping moves, which need more nodes than replicas");
+    }
+    return possible;
+  }
+
+  /** Goes through the kinds in random order, again and again, until it is enough. */
+  public void run(List<FaultKind> kinds, Duration gap, BooleanSupplier enough) {
+    List<FaultKind> deck = new ArrayList<>();
+    while (!enough.getAsBoolean()) {
+      Tasks.sleep(gap.plusMillis(random.nextInt(500, 2_000)));
+      if (deck.isEmpty()) {
+        deck.addAll(kinds);
+      }
+      if (!deck.isEmpty() && !enough.getAsBoolean()) {
+        inject(deck.remove(random.nextInt(deck.size())));
+      }
+    }
+    recover();
+  }
+
+  /** Kills a node and starts it again at once. */
+  public void crash() {
+    record(FaultKind.KILL, node -> killFor(node, Duration.ZERO));
+  }
+
+  private void inject(FaultKind kind) {
+    record(
+        kind,
+        node -> {
+          switch (kind) {
+            case KILL -> killFor(node, hold());
+            case PAUSE -> pause(List.of(node));
+            case RESTART -> restart(node);
+            case WIPE -> wipe(node);
+            case OLD_DISK -> rollBack(node);
+            case CORRUPT -> corrupt(node);
+            case KILL_ALL -> killAll(node);
+            case PAUSE_MAJORITY -> pause(othersThan(node));
+            case PARTITION -> cut(node, othersThan(node), true);
+            case ONE_WAY -> cut(node, othersThan(node), false);
+            case PARTIAL -> cut(node, List.of(any(othersThan(node))), true);
+            case SPLIT -> split();
+            case MOVE -> move();
+          }
+        });
+  }
+
+  private void record(FaultKind kind, Consumer<LocalNode> fault) {
+    LocalNode node = any(cluster.nodes());
+    current = kind + " " + node;
+    long began = System.nanoTime();
+    Instant at = Instant.now();
+    try {
+      fault.accept(node);
+      recover();
+    } finally {
+      history.add(
+          new Event.Fault(current + " at " + at, began, System.nanoTime(), kind.disconnects()));
+    }
+    progress.accept(
+        String.format(
+            Locale.ROOT, "  %s: healthy after %.1f s", current, Tasks.secondsSince(began)));
+  }
+
+  private void killFor(LocalNode node, Duration time) {
+    node.kill();
+    Tasks.sleep(time);
+    node.start();
+  }
+
+  private void pause(List<LocalNode> nodes) {
+    nodes.forEach(LocalNode::pause);
+    Tasks.sleep(hold());
+    nodes.forEach(LocalNode::resume);
+  }
+
+  private void restart(LocalNode node) {
+    node.stop();
+    node.start();
+  }
+
+  private void wipe(LocalNode node) {
+    node.wipe();
+    node.start();
+  }
+
+  private void rollBack(LocalNode node) {
+    node.kill();
+    Path copy = Disks.copy(node);
+    node.start();
+    recover();
+    Tasks.sleep(Duration.ofSeconds(1));
+    Disks.restore(node, copy);
+    mayStop.add(node);
+    node.start();
+  }
+
+  private void corrupt(LocalNode node) {
+    node.kill();
+    current += ", " + Disks.corrupt(node, random);
+    mayStop.add(node);
+    node.start();
+  }
+
+  /** All go at once, and the cluster must come back while one is still missing. */
+  private void killAll(LocalNode late) {
+    Tasks.forEach(cluster.nodes(), cluster.nodes().size(), LocalNode::kill);
+    othersThan(late).forEach(LocalNode::start);
+    Patience.commit(
+        Patience.get(() -> database.branch("main")),
+        tx -> tx.set("root", Map.of("restarted", true)));
+    late.start();
+  }
+
+  private void cut(LocalNode node, List<LocalNode> others, boolean bothWays) {
+    boolean outbound = random.nextBoolean();
+    List<Firewall.Cut> cuts = new ArrayList<>();
+    for (LocalNode other : others) {
+      if (bothWays || outbound) {
+        cuts.add(new Firewall.Cut(node, other));
+      }
+      if (bothWays || !outbound) {
+        cuts.add(new Firewall.Cut(other, node));
+      }
+    }
+    // Only then does every node have a replica of everything.
+    boolean allServe = cluster.nodes().size() == status().getReplicas();
+    firewall.cut(cuts);
+    try {
+      Tasks.sleep(NOTICE);
+      long noticed = System.nanoTime();
+      Tasks.sleep(LONG_HOLD);
+      if (allServe) {
+        List<String> clients = cluster.nodes().stream().map(LocalNode::address).toList();
+        history.add(new Event.MustServe(clients, noticed, System.nanoTime()));
+      }
+    } finally {
+      firewall.heal();
+    }
+  }
+
+  private void split() {
+    ShardStatus shard = busyShard();
+    current = "split shard " + shard.getId();
+    ask(
+        () ->
+            database.call(
+                ClusterGrpc.getSplitShardMethod(),
+                SplitRequest.newBuilder().setShard(shard.getId()).build()));
+  }
+
+  private void move() {
+    ShardStatus shard = busyShard();
+    var request =
+        MoveRequest.newBuilder().setShard(shard.getId()).setFrom(any(shard.getReplicasList()));
+    current = "move shard " + shard.getId() + " off " + request.getFrom();
+    ask(() -> database.call(ClusterGrpc.getMoveReplicaMethod(), request.build()));
+  }
+
+  /** The cluster may be making a change of its own to the same shard. */
+  private void ask(Runnable change) {
+    try {
+      change.run();
+    } catch (BranchgraphException e) {
+      current += " (refused: " + e.getMessage() + ")";
+    }
+  }
+
+  private ShardStatus busyShard() {
+    return any(
+        status().getShardsList().stream()
+            .skip(1)
+            .sorted(Comparator.comparingDouble(ShardStatus::getCommitsPerSecond).reversed())
+            .limit(3)
+            .toList());
+  }
+
+  private void recover() {
+    long deadline = System.nanoTime() + RECOVERY_MAX.toNanos();
+    while (true) {
+      cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(this::revive);
+      List<String> problems = problems();
+      if (problems.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() > deadline) {
+        throw new IllegalStateException(
+            "the cluster did not recover from " + current + ": " + problems);
+      }
+      Tasks.sleep(POLL);
+    }
+  }
+
+  private void revive(LocalNode node) {
+    if (!mayStop.remove(node)) {
+      history.add(
+          new Surprise(node + " stopped by itself before " + Instant.now() + ", after " + current));
+    }
+    node.start();
+  }
+
+  private List<String> problems() {
+    try {
+      ClusterStatus status =
+          database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+      boolean allUp =
+          status.getNodesList().stream().allMatch(n -> n.getState() == NodeStatus.State.UP);
+      return status.getHealthy() && allUp
+          ? List.of()
+          : Stream.concat(Stream.of("not healthy"), status.getProblemsList().stream()).toList();
+    } catch (UnavailableException e) {
+      return List.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private ClusterStatus status() {
+    return Patience.get(
+        () -> database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()));
+  }
+
+  private Duration hold() {
+    return random.nextBoolean() ? LONG_HOLD : Duration.ofMillis(random.nextInt(200, 2_000));
+  }
+
+  private List<LocalNode> othersThan(LocalNode node) {
+    return cluster.nodes().stream().filter(other -> other != node).toList();
+  }
+
+  private <T> T any(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+}

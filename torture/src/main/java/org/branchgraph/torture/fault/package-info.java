@@ -1,0 +1,5 @@
+/** Faults in a local cluster's own processes, folders and connections. */
+@NullMarked
+package org.branchgraph.torture.fault;
+
+import org.jspecify.annotations.NullMarked;
