@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       HistoryCommand.class,
 
       // Keeping and copying them.
+      GcCommand.class,
 
       // Measuring and testing.
       DemoCommand.class,

@@ -120,6 +120,11 @@ public final class Keys {
     return (long) length(key, 0) << 16 | length(key, 2);
   }
 
+  /** Of an id's bytes, the 64 bits whose low half is its {@link #hash}. */
+  public static long wideHash(byte[] bytes, int offset, int length) {
+    return HASHER.hashBytesToLong(bytes, offset, length);
+  }
+
   public static long position(int layer, ByteString key) {
     return firstPosition(layer) | hash(key);
   }

@@ -23,7 +23,7 @@ public enum Part {
 
   private static final Part[] ALL = values();
 
-  static Part of(byte code) {
+  public static Part of(byte code) {
     return ALL[code];
   }
 

@@ -67,6 +67,21 @@ final class Journal {
     return sorted;
   }
 
+  Changes changes(long after, long until, int positionsMax) {
+    LongSet positions = new LongOpenHashSet();
+    long reached = until;
+    KeyRange range = new KeyRange(Column.META, keys.journal(after + 1), keys.journal(until + 1));
+    try (Cursor cursor = store.scan(range)) {
+      for (; cursor.valid() && reached == until; cursor.next()) {
+        positions.addAll(Protos.parse(JournalRecord.parser(), cursor.value()).getPositionsList());
+        reached = positions.size() < positionsMax ? until : MetaKeys.closedOf(cursor.key());
+      }
+    }
+    long[] sorted = positions.toLongArray();
+    Arrays.sort(sorted);
+    return new Changes(sorted, reached);
+  }
+
   private void scan(long from, Consumer<JournalRecord> visitor) {
     byte[] end = keys.all(MetaKeys.JOURNAL).to();
     try (Cursor cursor = store.scan(new KeyRange(Column.META, keys.journal(from), end))) {

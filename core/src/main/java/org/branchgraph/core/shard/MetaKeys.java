@@ -21,6 +21,11 @@ record MetaKeys(int shard) {
     return start(JOURNAL, 8).putLong(closed).array();
   }
 
+  /** The stamp in a key of the journal. */
+  static long closedOf(byte[] journalKey) {
+    return ByteBuffer.wrap(journalKey).getLong(journalKey.length - Long.BYTES);
+  }
+
   byte[] layer(int layer) {
     return start(LAYER, 4).putInt(layer).array();
   }

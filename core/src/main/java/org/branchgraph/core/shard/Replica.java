@@ -167,6 +167,23 @@ public final class Replica implements StateMachine {
     return complete && hasState() && before == restores ? hashes : null;
   }
 
+  /**
+   * Where the entries that closed above one stamp and up to another wrote, or the first of them if
+   * that is over so many positions. The journal must reach back that far. Waits.
+   */
+  public Changes changes(long after, long until, int positionsMax) {
+    return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
+  }
+
+  /** About how much has been removed from the store since {@link #reclaiming}. */
+  public long freedBytes() {
+    return state.freedBytes;
+  }
+
+  public void reclaiming() {
+    state.freedBytes = 0;
+  }
+
   @Override
   public long appliedIndex() {
     return state.progress().getAppliedIndex();
@@ -232,7 +249,7 @@ public final class Replica implements StateMachine {
     return leader;
   }
 
-  void requireHolds(long position) {
+  public void requireHolds(long position) {
     if (position < shard().getFrom() || position >= shard().getTo()) {
       throw misdirected();
     }

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -99,6 +100,14 @@ public final class Router {
                 map.shardsOf(layer).stream()
                     .map(shard -> lane.spawn(() -> work.apply(shard)))
                     .toList()));
+  }
+
+  /** For {@link #onLayer}: the shard that answered holds all of the layer that it was taken to. */
+  public static ReplicaStatus requireUnsplit(int layer, Shard expected, ReplicaStatus status) {
+    if (status.getShard().getTo() < Math.min(expected.getTo(), Keys.firstPosition(layer + 1))) {
+      throw WRONG_SHARD.because("shard " + expected.getId() + " has been split");
+    }
+    return status;
   }
 
   /** Calls the leader, as often as it takes. The call must be safe to repeat. */

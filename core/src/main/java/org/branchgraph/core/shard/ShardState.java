@@ -33,6 +33,9 @@ final class ShardState {
   private final Map<Integer, LayerState> layers = new TreeMap<>();
   private Progress progress = Progress.getDefaultInstance();
 
+  /** This replica's own estimate; no part of what they agree on. */
+  long freedBytes;
+
   ShardState(Store store, MetaKeys keys, Locks locks) {
     this.store = store;
     this.keys = keys;
@@ -240,6 +243,7 @@ final class ShardState {
     private void rewrite(Rewrite rewrite) {
       int layer = rewrite.getLayer();
       if (admits(rewrite)) {
+        freedBytes += rewrite.getFreedBytes();
         rewrite.getRemovalsList().forEach(gone -> StoredValues.remove(batch, layer, gone));
         rewrite.getPutsList().forEach(put -> StoredValues.put(batch, layer, put, put.getStamp()));
       }
@@ -247,10 +251,12 @@ final class ShardState {
 
     private void setLayer(LayerState state) {
       int layer = state.getLayer();
-      if (state.getEpoch() < layer(layer).getEpoch()) {
+      boolean forgotten = state.getLife() == LayerState.Life.FORGOTTEN;
+      if (state.getEpoch() < layer(layer).getEpoch()
+          || (forgotten && layer(layer).getLife() != LayerState.Life.DROPPED)) {
         return;
       }
-      if (state.getLife() == LayerState.Life.LIVE && state.getEpoch() == 0) {
+      if (forgotten || (state.getLife() == LayerState.Life.LIVE && state.getEpoch() == 0)) {
         layers.remove(layer);
         batch.delete(Column.META, keys.layer(layer));
         return;
@@ -260,14 +266,23 @@ final class ShardState {
       long from = Math.max(next.getShard().getFrom(), Keys.firstPosition(layer));
       long to = Math.min(next.getShard().getTo(), Keys.firstPosition(layer + 1));
       if (state.getLife() == LayerState.Life.DROPPED && from < to) {
-        batch.clear(KeyRange.ofPositions(Column.GRAPH, from, to));
-        batch.clear(KeyRange.ofPositions(Column.CONTENT, from, to));
+        erase(KeyRange.ofPositions(Column.GRAPH, from, to));
+        erase(KeyRange.ofPositions(Column.CONTENT, from, to));
       }
+    }
+
+    private void erase(KeyRange range) {
+      freedBytes += store.approximateBytes(range);
+      batch.clear(range);
     }
 
     private void raiseHorizon(Horizon horizon) {
       Horizon.Builder raised = next.getHorizonBuilder();
       raised.setReads(Math.max(raised.getReads(), horizon.getReads()));
+      if (horizon.getPruned() > 0 && horizon.getPruned() >= raised.getPruned()) {
+        raised.setPruned(horizon.getPruned());
+        raised.setHolds(horizon.getHolds()).setScanDue(horizon.getScanDue());
+      }
       if (horizon.getJournal() > raised.getJournal()) {
         byte[] from = keys.journal(raised.getJournal());
         batch.clear(new KeyRange(Column.META, from, keys.journal(horizon.getJournal())));

@@ -3,14 +3,21 @@ package org.branchgraph.core.transaction;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Reads;
 
 /** The open transactions of one lane. */
 public final class Transactions {
@@ -47,18 +54,41 @@ public final class Transactions {
   }
 
   /**
-   * From now on, no transaction that can write begins below the stamp. Returns the branches on
-   * which one that did is still open.
+   * Commits raw records, provided that the spans have no version above the stamp, be it a user's or
+   * the collector's. It yields its locks to any other transaction. Returns the commit's stamp.
    */
-  public Set<Integer> fence(long stamp) {
+  public long commitIfUnchanged(
+      int branch, long since, List<Span> spans, List<Version> writes, Deadline deadline) {
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setLayer(branch)
+            .setId(nextCommitId())
+            .setAfter(since)
+            .setClaim(Claim.newBuilder().setAge(Long.MAX_VALUE).setOwner(name + lastSequence))
+            .addReads(Reads.newBuilder().setSince(since).addAllSpans(spans).setCollector(true))
+            .addAllWrites(writes);
+    return new Committer(gateway, deadline).commit(request);
+  }
+
+  /**
+   * From now on, no transaction that can write begins below the stamp. Returns, for each branch on
+   * which one that did is still open, the oldest such snapshot.
+   */
+  public Map<Integer, Long> fence(long stamp) {
     floor = Math.max(floor(), stamp);
-    Set<Integer> branches = new TreeSet<>();
+    Map<Integer, Long> oldest = new TreeMap<>();
     for (Transaction transaction : open) {
       if (transaction.holdsWhatItReads() && transaction.oldestStamp() < stamp) {
-        branches.add(transaction.branch().getId());
+        oldest.merge(transaction.branch().getId(), transaction.oldestStamp(), Math::min);
       }
     }
-    return branches;
+    return oldest;
+  }
+
+  /** As {@link #fence}, but the older transactions are not waited for: they cannot write. */
+  public void forbidWritesBelow(long stamp) {
+    floor = Math.max(floor(), stamp);
+    open.stream().filter(each -> each.oldestStamp() < stamp).forEach(Transaction::loseHolds);
   }
 
   /** The lowest stamp that an open transaction reads at; {@code Long.MAX_VALUE} if none does. */

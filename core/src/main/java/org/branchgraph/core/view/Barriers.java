@@ -1,7 +1,6 @@
 package org.branchgraph.core.view;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Map;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -60,7 +58,10 @@ final class Barriers {
     int layer = branch.getId();
     for (int tries = 0; ; tries++) {
       List<ReplicaStatus> before =
-          router.onLayer(layer, deadline, shard -> checked(layer, shard, status(shard, deadline)));
+          router.onLayer(
+              layer,
+              deadline,
+              shard -> Router.requireUnsplit(layer, shard, status(shard, deadline)));
       long stamp =
           before.stream()
               .mapToLong(ReplicaStatus::getClock)
@@ -71,7 +72,7 @@ final class Barriers {
               layer,
               deadline,
               shard ->
-                  checked(
+                  Router.requireUnsplit(
                       layer,
                       shard,
                       router.leaderCall(shard.getId(), ShardCalls.UPKEEP, close, deadline)));
@@ -86,13 +87,6 @@ final class Barriers {
   private ReplicaStatus status(Shard shard, Deadline deadline) {
     StatusRequest request = StatusRequest.getDefaultInstance();
     return router.leaderCall(shard.getId(), ShardCalls.LEADER_STATUS, request, deadline);
-  }
-
-  private static ReplicaStatus checked(int layer, Shard expected, ReplicaStatus status) {
-    if (status.getShard().getTo() < Math.min(expected.getTo(), Keys.firstPosition(layer + 1))) {
-      throw WRONG_SHARD.because("shard " + expected.getId() + " has been split");
-    }
-    return status;
   }
 
   private static List<List<Long>> reigns(List<ReplicaStatus> statuses) {

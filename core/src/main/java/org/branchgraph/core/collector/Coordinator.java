@@ -1,0 +1,220 @@
+package org.branchgraph.core.collector;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.branchgraph.api.CollectionStatus;
+import org.branchgraph.api.GetCollectionRequest;
+import org.branchgraph.api.Pass;
+import org.branchgraph.api.RunPassRequest;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.prune.Burials;
+import org.branchgraph.core.collector.prune.Horizons;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.transaction.Gateway;
+
+/**
+ * Runs passes, one at a time, and raises the horizon. Every node has one, and the job falls to the
+ * leader of the first shard, which keeps it off the catalog's leader most of the time. Two at once
+ * waste work and do no harm.
+ */
+final class Coordinator {
+  static final Method<RunPassRequest, Pass> RUN =
+      new Method<>("collector.run", RunPassRequest.parser(), Pass.parser());
+  static final Method<GetCollectionRequest, CollectionStatus> STATUS =
+      new Method<>("collector.status", GetCollectionRequest.parser(), CollectionStatus.parser());
+
+  /** A request is answered after this long, with how far its pass has come. */
+  static final long WAIT_MILLIS = 500;
+
+  private static final Table<Pass> LAST_PASS = new Table<>("pass", Pass.parser());
+  private static final long TICK_MILLIS = 1000;
+  private static final long PAUSE_MILLIS_MIN = 20_000;
+  private static final long PAUSE_MILLIS_MAX = 3_600_000;
+  private static final int PAUSE_PER_PASS = 20;
+  private static final long UPDATE_MILLIS = 2000;
+  private static final int REQUESTS_REMEMBERED = 256;
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Budget budget;
+  private final Fences fences;
+  private final Horizons horizons;
+  private final SequencedMap<Long, PassRun> requests = new LinkedHashMap<>();
+
+  /** The running pass, then at most one of each kind that waits. */
+  private final Deque<PassRun> passes = new ArrayDeque<>();
+
+  private long markBytes;
+  private long idleSinceMillis;
+  private Deadline horizonRest;
+  private long buriedAtHorizon;
+
+  Coordinator(Gateway gateway, Budget budget) {
+    this.gateway = gateway;
+    this.budget = budget;
+    lane = gateway.lane();
+    fences = new Fences(gateway);
+    horizons = new Horizons(gateway, fences);
+    horizonRest = lane.deadline(0);
+  }
+
+  /** The shard whose leader coordinates; 0 before the node has joined a cluster. */
+  static int seat(CatalogView catalog) {
+    for (int id = 1; catalog.version() > 0 && id < Stamps.ISSUERS; id++) {
+      if (catalog.shard(id) != null) {
+        return id;
+      }
+    }
+    return 0;
+  }
+
+  void start() {
+    gateway.rpc().serve(RUN, (slot, request) -> run(request));
+    gateway.rpc().serve(STATUS, (slot, request) -> status());
+    whileSeated(this::startPassIfDue);
+    whileSeated(this::raiseHorizonIfDue);
+    whileSeated(this::buryIfDue);
+  }
+
+  private void whileSeated(Runnable job) {
+    lane.every(
+        TICK_MILLIS,
+        () -> {
+          int seat = seat(gateway.catalog().view());
+          String self = gateway.rpc().self();
+          Router router = gateway.router();
+          if (router.members(seat).contains(self)
+              && router.leaderOf(seat, lane.deadline(TICK_MILLIS)).equals(self)) {
+            job.run();
+          }
+        });
+  }
+
+  private Pass run(RunPassRequest request) {
+    PassRun pass = requests.get(request.getRequestId());
+    if (pass == null) {
+      pass = enqueue(request.getDryRun());
+      requests.put(request.getRequestId(), pass);
+      if (requests.size() > REQUESTS_REMEMBERED) {
+        requests.pollFirstEntry();
+      }
+    }
+    Promise<Done> ended = pass.ended;
+    lane.spawn(() -> ended.await(lane.deadline(WAIT_MILLIS), "the pass")).settle();
+    Pass status = pass.status();
+    return ended.isDone() || status.getPhase() != Pass.Phase.DONE
+        ? status
+        : status.toBuilder().setPhase(Pass.Phase.PRUNING).build();
+  }
+
+  private CollectionStatus status() {
+    CatalogView catalog = gateway.catalog().view();
+    CollectionStatus.Builder status =
+        CollectionStatus.newBuilder().setCoordinator(gateway.rpc().self());
+    if (!passes.isEmpty()) {
+      status.setRunning(passes.element().status().toBuilder().clearGarbage());
+    }
+    Pass last = catalog.get(LAST_PASS, "");
+    if (last != null) {
+      status.setLast(last);
+    }
+    if (catalog.horizon() > 0) {
+      status.setHorizonUnixMillis(unixMillis(catalog.horizon()));
+    }
+    return status.build();
+  }
+
+  /** A pass that has not begun yet. */
+  private PassRun enqueue(boolean dryRun) {
+    for (PassRun waiting : passes.stream().skip(1).toList()) {
+      if (waiting.status().getDryRun() == dryRun) {
+        return waiting;
+      }
+    }
+    PassRun pass = new PassRun(gateway, fences, budget, dryRun);
+    passes.add(pass);
+    if (passes.size() == 1) {
+      lane.start(this::runPasses);
+    }
+    return pass;
+  }
+
+  private void runPasses() {
+    while (!passes.isEmpty()) {
+      PassRun pass = passes.element();
+      pass.run(markBytes, this::raiseHorizon);
+      markBytes = pass.markBytes();
+      if (!pass.status().getDryRun()) {
+        idleSinceMillis = unixMillis(gateway.clock().now());
+        lane.start(() -> record(pass.status())).settle();
+      }
+      passes.remove().ended.complete(Done.DONE);
+    }
+  }
+
+  private void record(Pass pass) {
+    gateway
+        .catalog()
+        .update(
+            lane.deadline(UPDATE_MILLIS),
+            update -> {
+              update.put(LAST_PASS, "", pass);
+              return Done.DONE;
+            });
+  }
+
+  /** Garbage ripens no faster than retention, and passes take a twentieth of the time at most. */
+  private void startPassIfDue() {
+    CatalogView catalog = gateway.catalog().view();
+    long now = unixMillis(gateway.clock().now());
+    Pass last = catalog.get(LAST_PASS, "");
+    long tookMillis = last == null ? 0 : (long) (1000 * last.getSeconds());
+    if (last != null) {
+      idleSinceMillis = Math.max(idleSinceMillis, last.getStartedUnixMillis() + tookMillis);
+    } else if (idleSinceMillis == 0) {
+      idleSinceMillis = now;
+    }
+    long pause = Math.clamp(retentionMillis() / 4, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
+    long workMillis = last == null ? 0 : (long) (1000 * last.getMarkSeconds());
+    if (passes.isEmpty() && now - idleSinceMillis >= Math.max(pause, PAUSE_PER_PASS * workMillis)) {
+      enqueue(false);
+    }
+  }
+
+  private void raiseHorizonIfDue() {
+    if (horizonRest.passed()) {
+      raiseHorizon();
+    }
+  }
+
+  private void raiseHorizon() {
+    horizonRest = lane.deadline(Math.min(retentionMillis() / 4, Fences.POLL_MILLIS_MAX / 2));
+    horizons.raise(passes.isEmpty() ? Long.MAX_VALUE : passes.element().oldestSnapshot());
+  }
+
+  private void buryIfDue() {
+    long horizon = gateway.catalog().view().horizon();
+    if (horizon > buriedAtHorizon) {
+      new Burials(gateway).run();
+      buriedAtHorizon = horizon;
+    }
+  }
+
+  private long retentionMillis() {
+    return gateway.catalog().view().retention() / Stamps.MILLISECOND;
+  }
+
+  private static long unixMillis(long stamp) {
+    return Stamps.toUnixMicros(stamp) / 1000;
+  }
+}

@@ -1,0 +1,132 @@
+package org.branchgraph.core.collector.fence;
+
+import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+
+/** The coordinator's side of the fence: it polls every node, once for any number of branches. */
+public final class Fences {
+  /** Polls must come at least this often, since they renew the nodes' leases. */
+  public static final long POLL_MILLIS_MAX = 10_000;
+
+  /** The lease, and room for clocks that differ. */
+  private static final long PASS_OVER_MILLIS = Gatekeeper.LEASE_MILLIS + 30_000;
+
+  private static final long ANSWER_MILLIS = 1000;
+  private static final long REPOLL_MILLIS = 50;
+
+  /**
+   * What a poll found.
+   *
+   * @param stamp the fence that it set
+   * @param unheardSince nodes that did not answer have no writable transaction below this stamp
+   */
+  public record Poll(long stamp, FenceReport report, List<String> answered, long unheardSince) {
+    /** No writable transaction of the branch has a snapshot below this, or will have. */
+    public long fenced(int branch) {
+      return Math.min(unheardSince, report.getWritersOrDefault(branch, stamp));
+    }
+
+    public long oldestSnapshot() {
+      return Math.min(unheardSince, report.getOldestSnapshot());
+    }
+  }
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Batcher<Long, Poll> polls;
+  private final Map<String, Long> heardNanos = new HashMap<>();
+  private Deadline unbroken;
+
+  public Fences(Gateway gateway) {
+    this.gateway = gateway;
+    lane = gateway.lane();
+    polls = new Batcher<>(lane, stamps -> poll(Collections.max(stamps)));
+    unbroken = lane.deadline(0);
+  }
+
+  public Poll poll() {
+    return polls.submit(0L).await();
+  }
+
+  /** Fences the branch at the stamp, or by the deadline as near to it as can be. */
+  public long fence(int branch, long stamp, Deadline patience) {
+    while (true) {
+      long fenced = polls.submit(stamp).await().fenced(branch);
+      if (fenced >= stamp || patience.passed()) {
+        return fenced;
+      }
+      lane.sleep(REPOLL_MILLIS);
+    }
+  }
+
+  private Poll poll(long stamp) {
+    if (unbroken.passed()) {
+      // Another coordinator may have renewed the leases meanwhile.
+      heardNanos.clear();
+    }
+    unbroken = lane.deadline(2 * POLL_MILLIS_MAX);
+    long began = lane.nanos();
+    long passedOver = gateway.clock().now() - PASS_OVER_MILLIS * Stamps.MILLISECOND;
+    Map<String, Promise<FenceReport>> asked = new TreeMap<>();
+    for (String node : gateway.catalog().view().rows(Table.NODES, "").keySet()) {
+      asked.put(node, ask(node, stamp, silentMillis(node, began)));
+    }
+    List<String> answered = new ArrayList<>();
+    List<FenceReport> reports = new ArrayList<>();
+    long unheardSince = Long.MAX_VALUE;
+    for (Map.Entry<String, Promise<FenceReport>> each : asked.entrySet()) {
+      if (each.getValue().settle() == null) {
+        heardNanos.put(each.getKey(), began);
+        answered.add(each.getKey());
+        reports.add(each.getValue().await());
+      } else {
+        boolean lapsed = silentMillis(each.getKey(), began) > PASS_OVER_MILLIS;
+        unheardSince = Math.min(unheardSince, lapsed ? passedOver : 0);
+      }
+    }
+    heardNanos.keySet().retainAll(asked.keySet());
+    return new Poll(stamp, combine(reports), answered, unheardSince);
+  }
+
+  private long silentMillis(String node, long nanos) {
+    return (nanos - heardNanos.computeIfAbsent(node, unused -> nanos)) / 1_000_000;
+  }
+
+  private Promise<FenceReport> ask(String node, long stamp, long silentMillis) {
+    FenceRequest request =
+        FenceRequest.newBuilder().setStamp(stamp).setSilentMillis(silentMillis).build();
+    return gateway
+        .rpc()
+        .call(node, CONTROL_SLOT, Gatekeeper.FENCE, request, lane.deadline(ANSWER_MILLIS));
+  }
+
+  static FenceReport combine(List<FenceReport> reports) {
+    Map<Integer, Long> writers = new TreeMap<>();
+    Map<Integer, Long> decided = new TreeMap<>();
+    long oldest = Long.MAX_VALUE;
+    for (FenceReport report : reports) {
+      report.getWritersMap().forEach((branch, stamp) -> writers.merge(branch, stamp, Math::min));
+      // What any one replica has seen decided is decided.
+      report.getDecidedMap().forEach((shard, stamp) -> decided.merge(shard, stamp, Math::max));
+      oldest = Math.min(oldest, report.getOldestSnapshot());
+    }
+    return FenceReport.newBuilder()
+        .putAllWriters(writers)
+        .putAllDecided(decided)
+        .setOldestSnapshot(oldest)
+        .build();
+  }
+}

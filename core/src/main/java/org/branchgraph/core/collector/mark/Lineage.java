@@ -1,0 +1,79 @@
+package org.branchgraph.core.collector.mark;
+
+import static java.util.Comparator.comparingLong;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Table;
+
+/** The branches that are swept, and those that they inherit from, as a tree. Immutable. */
+final class Lineage {
+  private final Int2ObjectMap<Branch> branches = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<List<Branch>> forks = new Int2ObjectOpenHashMap<>();
+
+  static Lineage of(CatalogView catalog) {
+    return new Lineage(catalog.rows(Table.BRANCHES, "").values());
+  }
+
+  Lineage(Collection<Branch> all) {
+    Int2ObjectMap<Branch> byId = new Int2ObjectOpenHashMap<>();
+    all.forEach(branch -> byId.put(branch.getId(), branch));
+    for (Branch heir : all) {
+      Branch branch = isSwept(heir) ? heir : null;
+      while (branch != null && branches.put(branch.getId(), branch) == null) {
+        forks.computeIfAbsent(branch.getParent(), unused -> new ArrayList<>()).add(branch);
+        branch = byId.get(branch.getParent());
+      }
+    }
+    forks.values().forEach(siblings -> siblings.sort(comparingLong(Branch::getForkedAt)));
+  }
+
+  boolean contains(int layer) {
+    return branches.containsKey(layer);
+  }
+
+  boolean isLive(int layer) {
+    Branch branch = branches.get(layer);
+    return branch != null && branch.getDeletedAt() == 0;
+  }
+
+  boolean isSwept(int layer) {
+    Branch branch = branches.get(layer);
+    return branch != null && isSwept(branch);
+  }
+
+  private static boolean isSwept(Branch branch) {
+    return branch.getDeletedAt() == 0 && !branch.getMirror();
+  }
+
+  /** The layer below this one, or 0. */
+  int parent(int layer) {
+    Branch branch = branches.get(layer);
+    return branch == null ? 0 : branch.getParent();
+  }
+
+  /** The layer's forks that were taken from one stamp, inclusive, to another, exclusive. */
+  List<Branch> forks(int layer, long from, long until) {
+    List<Branch> siblings = forks.getOrDefault(layer, List.of());
+    return siblings.subList(firstFrom(siblings, from), firstFrom(siblings, until));
+  }
+
+  private static int firstFrom(List<Branch> siblings, long stamp) {
+    int low = 0;
+    int high = siblings.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (siblings.get(middle).getForkedAt() < stamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,176 @@
+package org.branchgraph.core.collector.mark;
+
+import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
+import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
+
+import com.google.protobuf.MessageLite;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.transaction.Gateway;
+
+/** The coordinator's handle on one mark. The workers keep it, for questions, until it is closed. */
+public final class Mark implements AutoCloseable {
+  /** What is past this waits for the next pass. */
+  private static final int SUSPECTS_MAX = 4_000_000;
+
+  private final Gateway gateway;
+  private final MarkPlan plan;
+  private boolean closed;
+
+  /** Versions above {@code old} are young, and make their entities roots. */
+  public Mark(Gateway gateway, List<String> workers, long old) {
+    this.gateway = gateway;
+    long id = gateway.lane().random().nextLong();
+    plan = MarkPlan.newBuilder().setId(id).addAllWorkers(workers).setOld(old).build();
+  }
+
+  /**
+   * Marks, and returns the workers' states summed up; the mark is of no use if they overflowed. It
+   * is over when two polls in a row find every worker idle and nothing delivered between them: a
+   * worker is not idle while it has a batch on the way.
+   */
+  public WorkerState run(Consumer<WorkerState> progress) {
+    askAll(MarkCalls.BEGIN, plan);
+    WorkerState before = WorkerState.getDefaultInstance();
+    while (true) {
+      WorkerState now = askAll(MarkCalls.POLL, id()).stream().reduce(Mark::sum).orElseThrow();
+      progress.accept(now);
+      if (now.getOverflowed() || (now.getIdle() && now.equals(before))) {
+        keepAlive();
+        return now;
+      }
+      before = now;
+    }
+  }
+
+  private static WorkerState sum(WorkerState one, WorkerState other) {
+    return WorkerState.newBuilder()
+        .setLoaded(one.getLoaded() && other.getLoaded())
+        .setIdle(one.getIdle() && other.getIdle())
+        .setOverflowed(one.getOverflowed() || other.getOverflowed())
+        .setDeliveries(one.getDeliveries() + other.getDeliveries())
+        .setEntities(one.getEntities() + other.getEntities())
+        .setLinks(one.getLinks() + other.getLinks())
+        .setBytes(one.getBytes() + other.getBytes())
+        .build();
+  }
+
+  private void keepAlive() {
+    gateway
+        .lane()
+        .schedule(
+            MarkWorker.ABANDONED_MILLIS / 4,
+            () -> {
+              if (!closed) {
+                callAll(MarkCalls.POLL, id());
+                keepAlive();
+              }
+            });
+  }
+
+  public Collection<Suspects> suspects() {
+    SortedMap<Integer, Suspects> byLayer = new TreeMap<>();
+    int count = 0;
+    for (String worker : plan.getWorkersList()) {
+      SuspectsPage page = SuspectsPage.newBuilder().setResume(0).build();
+      while (page.hasResume() && count < SUSPECTS_MAX) {
+        SuspectsRequest.Builder request = SuspectsRequest.newBuilder().setMark(plan.getId());
+        page = call(worker, MarkCalls.SUSPECTS, request.setFrom(page.getResume()).build()).await();
+        count += file(page.getUnmarked(), byLayer, Suspects::unmarked);
+        count += file(page.getFlagged(), byLayer, Suspects::flagged);
+      }
+    }
+    return byLayer.values();
+  }
+
+  private static int file(
+      Sightings sightings, Map<Integer, Suspects> byLayer, Function<Suspects, LongList> list) {
+    for (int i = 0; i < sightings.getEntitiesCount(); i++) {
+      list.apply(byLayer.computeIfAbsent(sightings.getLayers(i), Suspects::new))
+          .add(sightings.getEntities(i));
+    }
+    return sightings.getEntitiesCount();
+  }
+
+  /** Those of the ids whose entities, as that layer knows them, nothing reaches. */
+  public List<String> unmarked(int layer, Collection<String> ids) {
+    SortedMap<Integer, Sightings.Builder> questions = new TreeMap<>();
+    for (String id : ids) {
+      long entity = Fingerprints.of(id);
+      questions
+          .computeIfAbsent(
+              Fingerprints.worker(entity, plan.getWorkersCount()),
+              unused -> Sightings.newBuilder().setMark(plan.getId()))
+          .addLayers(layer)
+          .addEntities(entity);
+    }
+    List<Promise<Sightings>> answers = new ArrayList<>();
+    questions.forEach(
+        (worker, asked) ->
+            answers.add(call(plan.getWorkers(worker), MarkCalls.UNMARKED, asked.build())));
+    LongSet unmarked = new LongOpenHashSet();
+    Promise.awaitAll(answers).forEach(answer -> unmarked.addAll(answer.getEntitiesList()));
+    return ids.stream().filter(id -> unmarked.contains(Fingerprints.of(id))).toList();
+  }
+
+  /** The ids behind fingerprints of entities that the layer has records for. */
+  public List<String> names(int layer, List<Long> entities) {
+    Deadline deadline = gateway.lane().deadline(TIMEOUT_MILLIS);
+    Router router = gateway.router();
+    return router.routed(
+        deadline,
+        map -> {
+          SortedMap<Integer, NamesRequest.Builder> byShard = new TreeMap<>();
+          for (long entity : entities) {
+            int shard = map.shardAt(Fingerprints.position(layer, entity)).getId();
+            byShard.computeIfAbsent(shard, unused -> NamesRequest.newBuilder()).addEntities(entity);
+          }
+          List<String> ids = new ArrayList<>();
+          byShard.forEach(
+              (shard, request) -> {
+                NamesRequest asked = request.setLayer(layer).build();
+                ids.addAll(router.leaderCall(shard, MarkCalls.NAMES, asked, deadline).getIdsList());
+              });
+          return ids;
+        });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    callAll(MarkCalls.END, id());
+  }
+
+  private MarkId id() {
+    return MarkId.newBuilder().setId(plan.getId()).build();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> List<R> askAll(
+      Method<Q, R> method, Q request) {
+    return Promise.awaitAll(callAll(method, request));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> List<Promise<R>> callAll(
+      Method<Q, R> method, Q request) {
+    return plan.getWorkersList().stream().map(worker -> call(worker, method, request)).toList();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> Promise<R> call(
+      String worker, Method<Q, R> method, Q request) {
+    Deadline deadline = gateway.lane().deadline(TIMEOUT_MILLIS);
+    return gateway.rpc().call(worker, CONTROL_SLOT, method, request, deadline);
+  }
+}

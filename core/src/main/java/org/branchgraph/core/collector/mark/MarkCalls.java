@@ -1,0 +1,29 @@
+package org.branchgraph.core.collector.mark;
+
+import com.google.protobuf.Empty;
+import org.branchgraph.core.net.Method;
+
+/** The mark's calls. The first two go to a shard's slot, the others to a worker's control lane. */
+final class MarkCalls {
+  static final long TIMEOUT_MILLIS = 15_000;
+
+  static final Method<ScanRequest, ScanPage> SCAN =
+      new Method<>("mark.scan", ScanRequest.parser(), ScanPage.parser());
+  static final Method<NamesRequest, Names> NAMES =
+      new Method<>("mark.names", NamesRequest.parser(), Names.parser());
+
+  static final Method<MarkPlan, Empty> BEGIN =
+      new Method<>("mark.begin", MarkPlan.parser(), Empty.parser());
+  static final Method<MarkId, WorkerState> POLL =
+      new Method<>("mark.poll", MarkId.parser(), WorkerState.parser());
+  static final Method<Sightings, Empty> REACH =
+      new Method<>("mark.reach", Sightings.parser(), Empty.parser());
+  static final Method<SuspectsRequest, SuspectsPage> SUSPECTS =
+      new Method<>("mark.suspects", SuspectsRequest.parser(), SuspectsPage.parser());
+  static final Method<Sightings, Sightings> UNMARKED =
+      new Method<>("mark.unmarked", Sightings.parser(), Sightings.parser());
+  static final Method<MarkId, Empty> END =
+      new Method<>("mark.end", MarkId.parser(), Empty.parser());
+
+  private MarkCalls() {}
+}

@@ -1,0 +1,192 @@
+package org.branchgraph.core.collector.mark;
+
+import static org.branchgraph.core.collector.mark.Vertices.NONE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.branchgraph.core.graph.Keys;
+
+/**
+ * One worker's share of the union of all branches' links, and its marks. An entity is known by its
+ * <i>home</i>: the vertex of the layer that created it. Other layers' vertices for it hang on that
+ * one, so a link that any branch has counts for all that share its ends. For one thread at a time.
+ */
+final class MarkGraph {
+  /** The index of homes, at its emptiest, and the stack. */
+  private static final int INDEX_BYTES_PER_VERTEX = 36;
+
+  private static final int SUSPECTS_PAGE = 100_000;
+
+  private final Lineage lineage;
+  private final int worker;
+  private final int workers;
+  private final Vertices vertices = new Vertices();
+  private final Long2IntOpenHashMap homes = new Long2IntOpenHashMap();
+  private final BitSet marked = new BitSet();
+
+  /** Vertices whose links are yet to be followed. */
+  private final IntArrayList stack = new IntArrayList();
+
+  private Bequests bequests;
+  private SortedMap<Integer, Sightings.Builder> outgoing = new TreeMap<>();
+  private int tracedLink;
+  private int tracedUntil;
+  private int tracedLayer;
+
+  MarkGraph(Lineage lineage, int worker, int workers) {
+    this.lineage = lineage;
+    this.worker = worker;
+    this.workers = workers;
+    bequests = new Bequests(lineage);
+    homes.defaultReturnValue(NONE);
+  }
+
+  void add(LayerSummary scan) {
+    int link = 0;
+    for (int i = 0; i < scan.getEntitiesCount(); i++) {
+      vertices.add(scan.getLayer(), scan.getEntities(i), scan.getTraits(i));
+      for (int end = link + scan.getDegrees(i); link < end; link++) {
+        vertices.addTarget(scan.getTargets(link));
+      }
+    }
+    // The roots are the targets of a vertex that stands for no entity.
+    if (scan.getYoungCount() > 0) {
+      stack.push(vertices.add(scan.getLayer(), 0, 0));
+      for (int i = 0; i < scan.getYoungCount(); i++) {
+        vertices.addTarget(scan.getYoung(i));
+      }
+    }
+    bequests.add(scan);
+  }
+
+  /** The most memory that tracing what has been added will take. */
+  long bytes() {
+    return vertices.bytes() + bequests.bytes() + (long) INDEX_BYTES_PER_VERTEX * vertices.count();
+  }
+
+  /** Call once, after the last {@link #add} and before anything below. */
+  void index() {
+    bequests.forEachInherited(
+        (link, layer) -> {
+          vertices.add(layer, link.getSource(), 0);
+          vertices.addTarget(link.getTarget());
+        });
+    bequests = new Bequests(lineage);
+    homes.ensureCapacity(vertices.count());
+    BitSet away = new BitSet();
+    for (int vertex = 0; vertex < vertices.count(); vertex++) {
+      long key = Fingerprints.inLayer(vertices.layer(vertex), vertices.fingerprint(vertex));
+      if (!vertices.has(vertex, Traits.CREATED) || homes.putIfAbsent(key, vertex) != NONE) {
+        away.set(vertex);
+      }
+    }
+    away.stream().forEach(this::attach);
+    long root = Fingerprints.of(Keys.ROOT);
+    if (Fingerprints.worker(root, workers) == worker) {
+      lineage.forks(0, 0, Long.MAX_VALUE).forEach(trunk -> reach(trunk.getId(), root));
+    }
+  }
+
+  private void attach(int vertex) {
+    int home = home(vertices.layer(vertex), vertices.fingerprint(vertex));
+    if (home != NONE) {
+      vertices.attach(vertex, home);
+    }
+  }
+
+  private int home(int layer, long entity) {
+    for (int below = layer; below != 0; below = lineage.parent(below)) {
+      int home = homes.get(Fingerprints.inLayer(below, entity));
+      if (home != NONE) {
+        return home;
+      }
+    }
+    return NONE;
+  }
+
+  void reach(Sightings sightings) {
+    for (int i = 0; i < sightings.getEntitiesCount(); i++) {
+      reach(sightings.getLayers(i), sightings.getEntities(i));
+    }
+  }
+
+  private void reach(int layer, long entity) {
+    int owner = Fingerprints.worker(entity, workers);
+    if (owner != worker) {
+      outgoing
+          .computeIfAbsent(owner, unused -> Sightings.newBuilder())
+          .addLayers(layer)
+          .addEntities(entity);
+      return;
+    }
+    int home = home(layer, entity);
+    if (home != NONE && !marked.get(home)) {
+      marked.set(home);
+      for (int vertex = home; vertex != NONE; vertex = vertices.sibling(vertex)) {
+        stack.push(vertex);
+      }
+    }
+  }
+
+  boolean isTraced() {
+    return stack.isEmpty() && tracedLink == tracedUntil;
+  }
+
+  /** Takes up to that many steps, and returns what it reached of each other worker's share. */
+  SortedMap<Integer, Sightings.Builder> trace(int steps) {
+    for (int step = 0; step < steps && !isTraced(); step++) {
+      if (tracedLink < tracedUntil) {
+        reach(tracedLayer, vertices.target(tracedLink++));
+      } else {
+        int vertex = stack.popInt();
+        tracedLayer = vertices.layer(vertex);
+        tracedLink = vertices.firstLink(vertex);
+        tracedUntil = vertices.firstLink(vertex + 1);
+      }
+    }
+    SortedMap<Integer, Sightings.Builder> reached = outgoing;
+    outgoing = new TreeMap<>();
+    return reached;
+  }
+
+  SuspectsPage suspects(int from) {
+    SuspectsPage.Builder page = SuspectsPage.newBuilder();
+    Sightings.Builder unmarked = page.getUnmarkedBuilder();
+    Sightings.Builder flagged = page.getFlaggedBuilder();
+    for (int vertex = from; vertex < vertices.count(); vertex++) {
+      if (unmarked.getEntitiesCount() + flagged.getEntitiesCount() >= SUSPECTS_PAGE) {
+        return page.setResume(vertex).build();
+      }
+      int layer = vertices.layer(vertex);
+      long entity = vertices.fingerprint(vertex);
+      if (vertices.has(vertex, Traits.FLAGGED) && lineage.isSwept(layer)) {
+        flagged.addLayers(layer).addEntities(entity);
+      }
+      if (vertices.has(vertex, Traits.WRITTEN)
+          && !marked.get(vertex)
+          && lineage.isSwept(layer)
+          && isUnmarked(layer, entity)) {
+        unmarked.addLayers(layer).addEntities(entity);
+      }
+    }
+    return page.build();
+  }
+
+  Sightings unmarkedOf(Sightings asked) {
+    Sightings.Builder unmarked = Sightings.newBuilder();
+    for (int i = 0; i < asked.getEntitiesCount(); i++) {
+      if (isUnmarked(asked.getLayers(i), asked.getEntities(i))) {
+        unmarked.addLayers(asked.getLayers(i)).addEntities(asked.getEntities(i));
+      }
+    }
+    return unmarked.build();
+  }
+
+  private boolean isUnmarked(int layer, long entity) {
+    int home = home(layer, entity);
+    return home != NONE && !marked.get(home);
+  }
+}

@@ -1,0 +1,221 @@
+package org.branchgraph.core.collector.mark;
+
+import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
+import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.collector.scan.Turns;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.transaction.Gateway;
+
+/** One worker's part in one mark: it loads its share from the shards, then traces it. */
+final class MarkShare {
+  private static final int SCANS_AT_ONCE = 6;
+  private static final long POLL_MILLIS = 200;
+
+  /** A deep, narrow graph crosses workers in tiny batches, which are not worth a thread's wake. */
+  private static final int STEPS_ON_LANE = 1000;
+
+  private static final int STEPS_OFFLOADED = 250_000;
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final MarkPlan plan;
+  private final int index;
+  private final long bytesMax;
+  private final CatalogView catalog;
+  private final WorkerState.Builder state = WorkerState.newBuilder();
+  private final Deque<Promise<Done>> sends = new ArrayDeque<>();
+  private final Promise<Done> loaded = new Promise<>();
+  private final Promise<MarkGraph> graph;
+  private final Turns turns = new Turns();
+  private Promise<Done> tracing;
+  private boolean reachedMore;
+  private boolean ended;
+
+  MarkShare(Gateway gateway, MarkPlan plan, long bytesMax) {
+    this.gateway = gateway;
+    this.lane = gateway.lane();
+    this.plan = plan;
+    this.bytesMax = bytesMax;
+    index = plan.getWorkersList().indexOf(gateway.rpc().self());
+    catalog = gateway.catalog().view();
+    graph = lane.offload(() -> new MarkGraph(Lineage.of(catalog), index, plan.getWorkersCount()));
+    tracing = lane.start(this::loadAndTrace);
+  }
+
+  long id() {
+    return plan.getId();
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  /** Waits a moment for the worker to fall idle. Throws whatever stopped it. */
+  WorkerState poll() {
+    Promise<Done> waited = new Promise<>();
+    lane.schedule(POLL_MILLIS, () -> waited.complete(Done.DONE));
+    tracing.onDone(unused -> waited.complete(Done.DONE));
+    waited.await();
+    Failure failure = tracing.failure();
+    if (failure != null && !state.getOverflowed()) {
+      throw failure;
+    }
+    return state.setIdle(tracing.isDone()).build();
+  }
+
+  void reach(Sightings sightings) {
+    loaded.await(lane.deadline(TIMEOUT_MILLIS / 2), "another worker's scan");
+    withGraph(
+        sightings.getEntitiesCount() > STEPS_ON_LANE,
+        graph -> {
+          graph.reach(sightings);
+          return Done.DONE;
+        });
+    state.setDeliveries(state.getDeliveries() + 1);
+    reachedMore = true;
+    if (tracing.isDone() && tracing.failure() == null) {
+      tracing = lane.start(this::trace);
+    }
+  }
+
+  /** Gives the work sole use of the graph, on another thread if it is slow. */
+  <T> T withGraph(boolean slow, Function<MarkGraph, T> work) {
+    return turns.take(
+        () -> {
+          requireRunning();
+          MarkGraph mine = graph.await();
+          return slow ? lane.offload(() -> work.apply(mine)).await() : work.apply(mine);
+        });
+  }
+
+  private void requireRunning() {
+    if (ended || state.getOverflowed()) {
+      throw EXPIRED.because("the mark was given up");
+    }
+  }
+
+  private void loadAndTrace() {
+    List<Shard> shards = new ArrayList<>(catalog.rows(Table.SHARDS, "").values());
+    shards.removeIf(shard -> !mayHoldShare(shard));
+    // So that the scans under way at one time fall on different nodes.
+    Collections.shuffle(shards, lane.random());
+    Parallel.forEach(lane, shards, SCANS_AT_ONCE, this::load);
+    withGraph(
+        true,
+        graph -> {
+          graph.index();
+          return Done.DONE;
+        });
+    state.setLoaded(true);
+    loaded.complete(Done.DONE);
+    trace();
+  }
+
+  private boolean mayHoldShare(Shard shard) {
+    int layer = Keys.layerAt(shard.getFrom());
+    long start = Keys.firstPosition(layer);
+    return Keys.layerAt(shard.getTo() - 1) != layer
+        || (shard.getFrom() < start + Fingerprints.firstHash(index + 1, plan.getWorkersCount())
+            && shard.getTo() > start + Fingerprints.firstHash(index, plan.getWorkersCount()));
+  }
+
+  /** Goes by position, so that it follows a shard that splits or moves meanwhile. */
+  private void load(Shard range) {
+    ScanRequest.Builder request =
+        ScanRequest.newBuilder()
+            .setFrom(ByteString.copyFrom(Longs.toByteArray(range.getFrom())))
+            .setTo(range.getTo())
+            .setWorker(index)
+            .setWorkers(plan.getWorkersCount())
+            .setOld(plan.getOld());
+    for (long at = range.getFrom(); at < range.getTo(); ) {
+      ScanPage page = scan(at, request.build());
+      add(page);
+      request.setFrom(page.getResume());
+      at = Longs.fromByteArray(page.getResume().toByteArray());
+    }
+  }
+
+  private ScanPage scan(long position, ScanRequest request) {
+    Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
+    Router router = gateway.router();
+    return router.routed(
+        deadline,
+        map -> router.leaderCall(map.shardAt(position).getId(), MarkCalls.SCAN, request, deadline));
+  }
+
+  private void add(ScanPage page) {
+    for (LayerSummary scan : page.getLayersList()) {
+      state.setEntities(state.getEntities() + scan.getEntitiesCount());
+      state.setLinks(state.getLinks() + scan.getTargetsCount());
+    }
+    long bytes =
+        withGraph(
+            page.getLayersCount() > 0,
+            graph -> {
+              page.getLayersList().forEach(graph::add);
+              return graph.bytes();
+            });
+    state.setBytes(bytes).setOverflowed(bytes > bytesMax);
+    requireRunning();
+  }
+
+  /** Ends only when there is nothing to trace and everything sent has been taken in. */
+  private void trace() {
+    boolean slow = false;
+    while (true) {
+      reachedMore = false;
+      int steps = slow ? STEPS_OFFLOADED : STEPS_ON_LANE;
+      withGraph(slow, graph -> graph.trace(steps)).forEach(this::send);
+      slow = !withGraph(false, MarkGraph::isTraced);
+      while (!slow && !reachedMore && !sends.isEmpty()) {
+        sends.remove().await();
+      }
+      if (!slow && !reachedMore) {
+        return;
+      }
+    }
+  }
+
+  private void send(int worker, Sightings.Builder sightings) {
+    Sightings batch = sightings.setMark(id()).build();
+    // Two batches to a worker keep it busy; more would only take memory.
+    while (sends.size() >= 2 * plan.getWorkersCount()) {
+      sends.remove().await();
+    }
+    sends.add(lane.start(() -> deliver(plan.getWorkers(worker), batch)));
+  }
+
+  /** A worker that is gone fails the coordinator's poll, which ends the mark and these tries. */
+  private void deliver(String worker, Sightings batch) {
+    while (true) {
+      requireRunning();
+      Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
+      if (gateway.rpc().call(worker, CONTROL_SLOT, MarkCalls.REACH, batch, deadline).settle()
+          == null) {
+        return;
+      }
+      lane.sleep(POLL_MILLIS);
+    }
+  }
+}

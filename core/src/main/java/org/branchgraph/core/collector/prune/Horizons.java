@@ -1,0 +1,70 @@
+package org.branchgraph.core.collector.prune;
+
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.fence.Milestone;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Raises the horizon in the catalog, from where each shard's leader takes it. */
+public final class Horizons {
+  /** The journal says how commits ended, which clients may ask for an hour. */
+  private static final long JOURNAL_KEPT = 2 * 3600 * Stamps.SECOND;
+
+  /** Every rise costs each shard a round of pruning, so it goes in steps. */
+  private static final int STEPS_PER_RETENTION = 100;
+
+  private static final long UPDATE_MILLIS = 5000;
+
+  /** One row: journals may be dropped below it. */
+  private static final Table<Milestone> JOURNAL = new Table<>("journal", Milestone.parser());
+
+  private final Gateway gateway;
+  private final Fences fences;
+
+  public Horizons(Gateway gateway, Fences fences) {
+    this.gateway = gateway;
+    this.fences = fences;
+  }
+
+  static long journalHorizon(CatalogView catalog) {
+    Milestone row = catalog.get(JOURNAL, "");
+    return row == null ? 0 : row.getStamp();
+  }
+
+  /** Raises it as far as retention and the open snapshots allow, but not past the limit. */
+  public void raise(long limit) {
+    // Read before the poll: a snapshot that the poll misses is taken later, within retention.
+    long now = gateway.clock().now();
+    Fences.Poll poll = fences.poll();
+    CatalogView catalog = gateway.catalog().view();
+    long horizon = Math.min(Math.min(limit, now - catalog.retention()), poll.oldestSnapshot());
+    if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
+      return;
+    }
+    long journal = Math.min(horizon, Math.min(now, decidedEverywhere(poll)) - JOURNAL_KEPT);
+    gateway
+        .catalog()
+        .update(
+            gateway.lane().deadline(UPDATE_MILLIS),
+            update -> {
+              update.raiseHorizon(horizon);
+              if (journal > journalHorizon(update)) {
+                update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
+              }
+              return Done.DONE;
+            });
+  }
+
+  /** A shard with an undecided prepare will ask the other participants' journals about it. */
+  private long decidedEverywhere(Fences.Poll poll) {
+    long decided = Long.MAX_VALUE;
+    for (Shard shard : gateway.catalog().view().rows(Table.SHARDS, "").values()) {
+      decided = Math.min(decided, poll.report().getDecidedOrDefault(shard.getId(), 0));
+    }
+    return decided;
+  }
+}

@@ -1,0 +1,11 @@
+package org.branchgraph.core.collector.prune;
+
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+
+/** The stamps at which a layer may be read: all from one on, and the held ones before it. */
+record Needs(long from, LongSortedSet held) {
+  /** Whether a held stamp sees a version that stood from its own until another replaced it. */
+  boolean holds(long stamp, long replacedAt) {
+    return !held.isEmpty() && !held.subSet(stamp, replacedAt).isEmpty();
+  }
+}

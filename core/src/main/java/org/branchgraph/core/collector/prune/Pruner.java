@@ -1,0 +1,78 @@
+package org.branchgraph.core.collector.prune;
+
+import java.util.List;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Horizon;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Has the shards that one lane leads follow the catalog's horizon, one shard at a time. */
+public final class Pruner {
+  private static final long CHECK_MILLIS = 1000;
+  private static final int REST_PER_WORK = 3;
+
+  /** Bounded, so that pruning keeps up with any load that it can keep up with at all. */
+  private static final long REST_MILLIS_MAX = 30_000;
+
+  private static final int REST_PER_FULL_SCAN = 20;
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Replicas replicas;
+  private final Store store;
+  private final Pace pace;
+  private Deadline fullScanRest;
+
+  public Pruner(Gateway gateway, Replicas replicas, Store store, Pace pace) {
+    this.gateway = gateway;
+    this.replicas = replicas;
+    this.store = store;
+    this.pace = pace;
+    lane = gateway.lane();
+    fullScanRest = lane.deadline(0);
+  }
+
+  public void start() {
+    lane.every(CHECK_MILLIS, this::pruneAll);
+  }
+
+  private void pruneAll() {
+    CatalogView catalog = gateway.catalog().view();
+    List<Replica> due = replicas.all().stream().filter(each -> isDue(each, catalog)).toList();
+    if (due.isEmpty()) {
+      return;
+    }
+    long began = lane.nanos();
+    Holds holds = lane.offload(() -> new Holds(catalog)).await();
+    boolean mayScan = fullScanRest.passed();
+    long scanMillis = 0;
+    for (Replica replica : due) {
+      long shardBegan = lane.nanos();
+      ShardPruning pruning = new ShardPruning(gateway, replica, store, pace, holds);
+      // A shard that fails is taken up again, from where its log says that it stands.
+      lane.start(() -> pruning.run(mayScan)).settle();
+      scanMillis += pruning.scannedAll() ? millisSince(shardBegan) : 0;
+    }
+    if (scanMillis > 0) {
+      fullScanRest = lane.deadline(REST_PER_FULL_SCAN * scanMillis);
+    }
+    lane.sleep(Math.min(REST_MILLIS_MAX, REST_PER_WORK * millisSince(began)));
+  }
+
+  private boolean isDue(Replica replica, CatalogView catalog) {
+    Horizon horizon = replica.horizon();
+    long reached =
+        replica.shard().getBornAt() > catalog.horizon() ? horizon.getReads() : horizon.getPruned();
+    return replica.isLeader()
+        && (reached < catalog.horizon() || (horizon.getScanDue() && fullScanRest.passed()));
+  }
+
+  private long millisSince(long nanos) {
+    return (lane.nanos() - nanos) / 1_000_000;
+  }
+}

@@ -1,0 +1,194 @@
+package org.branchgraph.core.collector.prune;
+
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.shard.Changes;
+import org.branchgraph.core.shard.Horizon;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/**
+ * One round of pruning on a shard's leader. A version stops being needed when the horizon passes
+ * the one that replaced it, so the journal says where to look. Only after a hold was let go, or a
+ * split, is the whole shard walked.
+ */
+final class ShardPruning {
+  private static final int POSITIONS_PER_WINDOW = 250_000;
+
+  /** Few, since every replica applies them on the lane that serves its commits. */
+  private static final int REMOVALS_PER_ENTRY = 500;
+
+  private static final long CALL_MILLIS = 10_000;
+
+  private final Gateway gateway;
+  private final Replica replica;
+  private final Store store;
+  private final Pace pace;
+  private final Holds holds;
+  private final Shard shard;
+  private final long term;
+  private final long horizon;
+  private boolean scannedAll;
+
+  ShardPruning(Gateway gateway, Replica replica, Store store, Pace pace, Holds holds) {
+    this.gateway = gateway;
+    this.replica = replica;
+    this.store = store;
+    this.pace = pace;
+    this.holds = holds;
+    shard = replica.shard();
+    term = replica.status(0).getTerm();
+    // Behind the undecided prepares, whose versions are still to come.
+    horizon = Math.min(holds.catalog().horizon(), replica.status(0).getSafe());
+  }
+
+  boolean scannedAll() {
+    return scannedAll;
+  }
+
+  void run(boolean mayScanAll) {
+    Horizon before = replica.horizon();
+    if (horizon < Math.max(shard.getBornAt(), before.getPruned())) {
+      // What changed before a split is in the parent's journal: one scan will make up for it.
+      log(Upkeep.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
+      return;
+    }
+    boolean scanDue =
+        before.getScanDue()
+            || before.getPruned() < shard.getBornAt()
+            || before.getHolds() != holds.digest(shard, before.getPruned());
+    scannedAll = scanDue && mayScanAll;
+    if (scannedAll) {
+      prune(new long[] {shard.getFrom()}, shard.getTo() - shard.getFrom());
+    } else {
+      pruneChanged(before.getPruned());
+    }
+    log(
+        Upkeep.newBuilder()
+            .setHorizon(
+                Horizon.newBuilder()
+                    .setReads(horizon)
+                    .setPruned(horizon)
+                    .setHolds(holds.digest(shard, horizon))
+                    .setScanDue(scanDue && !scannedAll)
+                    .setJournal(Math.min(horizon, Horizons.journalHorizon(holds.catalog())))));
+  }
+
+  private void pruneChanged(long since) {
+    for (long after = since; after < horizon; ) {
+      Changes changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
+      prune(
+          Arrays.stream(changes.positions())
+              .filter(position -> position >= shard.getFrom() && position < shard.getTo())
+              .toArray(),
+          1);
+      after = changes.until();
+    }
+  }
+
+  /** Goes over that many positions from each start. */
+  private void prune(long[] starts, long width) {
+    for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
+      Stop from = stop;
+      Gleaning gleaning = new Gleaning(layer -> holds.needs(layer, horizon));
+      stop = pace.run(() -> glean(gleaning, starts, width, from));
+      gleaning.finds().forEach(this::remove);
+    }
+  }
+
+  /** Where a page ended: at which start, and at which key if it was under way there. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Stop(int start, byte[] key) {}
+
+  private Stop glean(Gleaning gleaning, long[] starts, long width, Stop from) {
+    boolean resumed = from.key().length > 0;
+    byte[] first = resumed ? from.key() : Longs.toByteArray(starts[from.start()]);
+    try (Walk walk = new Walk(store, first, shard.getTo())) {
+      if (resumed) {
+        gleaning.resume(walk);
+      }
+      for (int i = from.start(); i < starts.length && walk.valid(); i++) {
+        walk.skipTo(starts[i]);
+        if (!gleaning.glean(walk, starts[i] + width)) {
+          return new Stop(i, walk.recordStart());
+        }
+      }
+      return new Stop(starts.length, new byte[0]);
+    }
+  }
+
+  private void remove(int layer, Gleaning.Finds finds) {
+    List<Version> removals = new ArrayList<>(finds.replaced);
+    Set<ByteString> inherited = inherited(layer, finds.tombstones);
+    finds.tombstones.stream()
+        .filter(each -> !inherited.contains(each.getKey()))
+        .forEach(removals::add);
+    if (!removals.isEmpty() && replica.horizon().getReads() < horizon) {
+      log(Upkeep.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
+    }
+    for (List<Version> some : Lists.partition(removals, REMOVALS_PER_ENTRY)) {
+      Rewrite.Builder rewrite =
+          Rewrite.newBuilder()
+              .setLayer(layer)
+              .setEpoch(Long.MAX_VALUE)
+              .addAllRemovals(some)
+              .setFreedBytes(finds.bytes * some.size() / finds.count());
+      log(Upkeep.newBuilder().setRewrite(rewrite));
+    }
+  }
+
+  /** The keys under which the layer inherits a record, which its tombstones must go on hiding. */
+  private Set<ByteString> inherited(int layer, List<Version> tombstones) {
+    Set<ByteString> keys = new HashSet<>();
+    Branch branch = holds.catalog().branch(layer);
+    if (branch != null && branch.getParent() != 0) {
+      new Reading(gateway)
+          .inherited(
+              View.of(holds.catalog(), branch, branch.getForkedAt()),
+              tombstones.stream()
+                  .map(Version::getKey)
+                  .filter(key -> !Keys.part(key).isCollectors())
+                  .map(Spans::of)
+                  .toList(),
+              (version, index) -> keys.add(version.getKey()));
+    }
+    return keys;
+  }
+
+  /** Only in the term that the round began in: a follower's store may be half restored. */
+  private void log(Upkeep.Builder upkeep) {
+    if (term == 0 || replica.status(0).getTerm() != term) {
+      throw WRONG_REPLICA.because("the leader of shard " + shard.getId() + " has changed");
+    }
+    Rpc rpc = gateway.rpc();
+    rpc.call(
+            rpc.self(),
+            shard.getId(),
+            ShardCalls.UPKEEP,
+            upkeep.build(),
+            rpc.lane().deadline(CALL_MILLIS))
+        .await();
+  }
+}

@@ -1,0 +1,86 @@
+package org.branchgraph.core.collector.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.ObjIntConsumer;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/**
+ * Reads any number of spans to their ends. The visitor gets each span's records in key order, with
+ * the index of the span.
+ */
+public final class Reading {
+  /** Shards read on the lanes that serve commits, so one request must not take long. */
+  public static final int SPANS_AT_ONCE = 250;
+
+  private static final long CALL_MILLIS = 15_000;
+
+  private record Rest(Span span, int index) {}
+
+  private final Gateway gateway;
+
+  public Reading(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** The view's live records. */
+  public void live(View view, List<Span> spans, ObjIntConsumer<Version> visitor) {
+    read(spans, visitor, (some, deadline) -> gateway.reader().read(view, some, 0, false, deadline));
+  }
+
+  /** The live records below the view's own layer. */
+  public void inherited(View view, List<Span> spans, ObjIntConsumer<Version> visitor) {
+    read(
+        spans,
+        visitor,
+        (some, deadline) ->
+            gateway.reader().inherited(view.inherited(), some, 0, false, deadline).await());
+  }
+
+  /** Every version of one layer above the stamp, tombstones included. */
+  public void history(Layer layer, long since, List<Span> spans, ObjIntConsumer<Version> visitor) {
+    read(
+        spans,
+        visitor,
+        (some, deadline) ->
+            gateway
+                .reader()
+                .readLayer(
+                    layer.request(some, 0, false).setSince(since).setHistory(true).build(),
+                    deadline)
+                .getPagesList());
+  }
+
+  private void read(
+      List<Span> spans,
+      ObjIntConsumer<Version> visitor,
+      BiFunction<List<Span>, Deadline, List<Page>> source) {
+    List<Rest> open = new ArrayList<>();
+    for (int next = 0; next < spans.size() || !open.isEmpty(); ) {
+      for (; next < spans.size() && open.size() < SPANS_AT_ONCE; next++) {
+        open.add(new Rest(spans.get(next), next));
+      }
+      List<Rest> asked = open;
+      open = new ArrayList<>();
+      List<Page> pages =
+          source.apply(
+              asked.stream().map(Rest::span).toList(), gateway.lane().deadline(CALL_MILLIS));
+      for (int i = 0; i < asked.size(); i++) {
+        int index = asked.get(i).index();
+        pages.get(i).getVersionsList().forEach(version -> visitor.accept(version, index));
+        Span rest = Spans.after(asked.get(i).span(), pages.get(i));
+        if (rest != null) {
+          open.add(new Rest(rest, index));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.branchgraph.core.collector.scan;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+
+/** A cursor over stored versions that reads their keys in place and counts its steps. */
+public final class Walk implements AutoCloseable {
+  /** Where an entity's id starts in a stored key, after the position and the id's length. */
+  public static final int ID_OFFSET = Long.BYTES + 2;
+
+  /** A seek costs about as much as this many steps. */
+  private static final int STEPS_PER_SEEK = 12;
+
+  private static final byte[] END = {};
+
+  private final Cursor cursor;
+  private byte[] key = END;
+  private int steps;
+
+  /** From a stored key, or a prefix of one, up to a position. */
+  public Walk(Store store, byte[] from, long to) {
+    cursor = store.scan(new KeyRange(Column.GRAPH, from, Longs.toByteArray(to)));
+    arrive();
+  }
+
+  /** The position of a stored key, or of a prefix that is long enough. */
+  public static long position(byte[] stored) {
+    return Longs.fromByteArray(stored);
+  }
+
+  /** The length of the text that starts at this offset. */
+  public static int textLength(byte[] stored, int offset) {
+    return (stored[offset - 2] & 0xff) << 8 | (stored[offset - 1] & 0xff);
+  }
+
+  public static int partOffset(byte[] stored) {
+    return ID_OFFSET + textLength(stored, ID_OFFSET);
+  }
+
+  public boolean valid() {
+    return key.length > 0;
+  }
+
+  public int steps() {
+    return steps;
+  }
+
+  public byte[] key() {
+    return key;
+  }
+
+  public byte[] value() {
+    return cursor.value();
+  }
+
+  public long position() {
+    return position(key);
+  }
+
+  public Part part() {
+    return Part.of(key[partOffset(key)]);
+  }
+
+  public long stamp() {
+    return Keys.stamp(key);
+  }
+
+  /** Where to start again so as to meet all versions of the present record. */
+  public byte[] recordStart() {
+    return Arrays.copyOf(key, key.length - Keys.STAMP_BYTES);
+  }
+
+  public boolean isInEntityOf(byte[] stored) {
+    return shares(stored, partOffset(stored));
+  }
+
+  public boolean isInRecordOf(byte[] stored) {
+    return key.length == stored.length && shares(stored, stored.length - Keys.STAMP_BYTES);
+  }
+
+  public void next() {
+    cursor.next();
+    steps++;
+    arrive();
+  }
+
+  public void skipRecord() {
+    skipPrefix(key.length - Keys.STAMP_BYTES);
+  }
+
+  public void skipPart() {
+    skipPrefix(partOffset(key) + 1);
+  }
+
+  public void skipEntity() {
+    skipPrefix(partOffset(key));
+  }
+
+  /** Passes the present record's versions above the stamp. */
+  public void skipAbove(long stamp) {
+    byte[] first = key;
+    for (int i = 0; isInRecordOf(first) && stamp() > stamp; i++) {
+      if (i < STEPS_PER_SEEK) {
+        next();
+      } else {
+        seek(Keys.stored(Keys.layer(first), Keys.recordKey(first), stamp));
+      }
+    }
+  }
+
+  /** Moves forward to a position, if it is not there yet. */
+  public void skipTo(long position) {
+    for (int i = 0; valid() && position() < position; i++) {
+      if (i < STEPS_PER_SEEK / 4) {
+        next();
+      } else {
+        seek(Longs.toByteArray(position));
+      }
+    }
+  }
+
+  private void skipPrefix(int length) {
+    byte[] first = key;
+    for (int i = 0; i < STEPS_PER_SEEK; i++) {
+      next();
+      if (!shares(first, length)) {
+        return;
+      }
+    }
+    // What follows any of these prefixes is a part, a length or an inverted stamp: never all ones.
+    byte[] bound = Arrays.copyOf(first, length + Keys.STAMP_BYTES);
+    Arrays.fill(bound, length, bound.length, (byte) 0xff);
+    seek(bound);
+  }
+
+  private void seek(byte[] target) {
+    cursor.seek(target);
+    steps += STEPS_PER_SEEK;
+    arrive();
+  }
+
+  private boolean shares(byte[] stored, int length) {
+    return key.length > length && Arrays.equals(key, 0, length, stored, 0, length);
+  }
+
+  private void arrive() {
+    key = cursor.valid() ? cursor.key() : END;
+  }
+
+  @Override
+  public void close() {
+    cursor.close();
+  }
+}

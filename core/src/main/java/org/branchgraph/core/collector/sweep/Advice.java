@@ -1,0 +1,15 @@
+package org.branchgraph.core.collector.sweep;
+
+import java.util.Iterator;
+import java.util.List;
+
+/** What a mark says of one branch. It may be wrong in any way. */
+public interface Advice {
+  /** The unmarked entities that the branch has written to. */
+  Iterator<String> seeds();
+
+  /** The entities on which an earlier sweep left a flag. */
+  Iterator<String> flagged();
+
+  List<String> unmarkedOf(List<String> ids);
+}

@@ -1,0 +1,115 @@
+package org.branchgraph.core.collector.sweep;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.view.View;
+
+/**
+ * The step on which the sweep's safety rests. It trusts nothing that came before: it reads the
+ * condemned entities again, and removes those that are old, flagged behind the fence, unpardoned
+ * and linked to by none but each other, in a commit that fails if any of that has changed.
+ */
+final class Deletion {
+  /** A component that is changed or read this often in a row is left alone. */
+  private static final int CONFLICTS_MAX = 4;
+
+  private final BranchAccess branch;
+  private final long old;
+  private final long fenced;
+  private View view;
+
+  /** No writable transaction has a snapshot below {@code fenced}, or will have. */
+  Deletion(BranchAccess branch, long old, long fenced) {
+    this.branch = branch;
+    this.old = old;
+    this.fenced = fenced;
+    view = branch.latest();
+  }
+
+  /** Returns how many entities it removed. */
+  int delete(List<Component> components) {
+    return delete(components, 0);
+  }
+
+  private int delete(List<Component> components, int conflicts) {
+    View snapshot = view;
+    Findings findings = new Findings(branch, snapshot);
+    List<ByteString> keys = new ArrayList<>();
+    List<Candidate> doomed = judge(snapshot, findings, Component.membersOf(components), keys);
+    try {
+      if (!doomed.isEmpty()) {
+        branch.commit(snapshot, evidence(doomed), removal(findings, keys));
+      }
+      return doomed.size();
+    } catch (Failure failure) {
+      if (failure.kind() != CONFLICT) {
+        throw failure;
+      }
+    }
+    view = branch.latest();
+    return retry(Component.among(doomed), conflicts);
+  }
+
+  /** In halves, so that steady rescues of some components do not starve the others. */
+  private int retry(List<Component> left, int conflicts) {
+    if (left.size() == 1) {
+      return conflicts < CONFLICTS_MAX ? delete(left, conflicts + 1) : 0;
+    }
+    int half = left.size() / 2;
+    return delete(left.subList(0, half)) + delete(left.subList(half, left.size()));
+  }
+
+  private List<Candidate> judge(
+      View snapshot, Findings findings, List<Candidate> condemned, List<ByteString> keys) {
+    List<Candidate> judged = condemned.stream().map(each -> findings.candidate(each.id)).toList();
+    findings.read(judged, version -> keys.add(version.getKey()));
+    findings.readFlagsOf(Findings.outsideTargets(judged));
+    Youth.spare(branch, snapshot, judged, old);
+    for (Candidate candidate : judged) {
+      if (candidate.flaggedSince() > fenced) {
+        candidate.state = Candidate.State.KEPT;
+      }
+    }
+    Findings.spareLinked(judged);
+    return judged.stream().filter(Candidate::isDoomed).toList();
+  }
+
+  /** Only what speaks against the doomed: neither a hub's new links nor a rescued entity's. */
+  private static List<Span> evidence(List<Candidate> doomed) {
+    List<Span> spans = new ArrayList<>();
+    doomed.forEach(candidate -> spans.add(Findings.everythingOn(candidate.id)));
+    doomed.stream()
+        .flatMap(candidate -> candidate.targets.stream())
+        .filter(target -> !target.isDoomed())
+        .distinct()
+        .forEach(target -> spans.add(Spans.of(Keys.sourcesCondemned(target.id))));
+    return spans;
+  }
+
+  private static List<Version> removal(Findings findings, List<ByteString> keys) {
+    List<Version> writes = new ArrayList<>(keys.size());
+    for (ByteString key : keys) {
+      Part part = Keys.part(key);
+      if (part == Part.PARDON || !findings.candidate(Keys.entity(key)).isDoomed()) {
+        continue;
+      }
+      writes.add(
+          part == Part.CONDEMNED ? Records.of(key, Condemned.SWEPT) : Records.tombstone(key));
+      if (part == Part.OUT && !findings.candidate(Keys.link(key).getTarget()).isDoomed()) {
+        writes.add(Records.tombstone(Keys.mirrorOf(key)));
+      }
+    }
+    return writes;
+  }
+}

@@ -1,0 +1,103 @@
+package org.branchgraph.core.collector.sweep;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+
+/**
+ * Sets and lifts one branch's flags. They hide nothing, so writing them needs no care: a flag too
+ * many costs a reader a pardon, and one too few makes the {@link Deletion} spare the entity.
+ */
+final class Flags {
+  private static final int PER_COMMIT = 1000;
+
+  private final BranchAccess branch;
+
+  /** The flags of deferred garbage, which stay for a later pass. */
+  private final Set<ByteString> standing = new HashSet<>();
+
+  Flags(BranchAccess branch) {
+    this.branch = branch;
+  }
+
+  /**
+   * Flags the entities and their links' targets. A flag that is there already keeps its stamp, so
+   * transactions that overlap one another without end cannot defer the garbage without end.
+   */
+  void condemn(Findings findings, List<Candidate> doomed) {
+    findings.readFlagsOf(Findings.outsideTargets(doomed));
+    List<Candidate> unflagged = doomed.stream().filter(each -> each.condemnedAt == 0).toList();
+    for (List<Candidate> some : Lists.partition(unflagged, PER_COMMIT)) {
+      long stamp = branch.write(Lists.transform(some, each -> flag(Keys.condemned(each.id))));
+      some.forEach(each -> each.condemnedAt = stamp);
+    }
+    List<Candidate> targets =
+        targetsOf(doomed).filter(each -> each.sourcesCondemnedAt == 0).distinct().toList();
+    for (List<Candidate> some : Lists.partition(targets, PER_COMMIT)) {
+      long stamp =
+          branch.write(Lists.transform(some, each -> flag(Keys.sourcesCondemned(each.id))));
+      some.forEach(each -> each.sourcesCondemnedAt = stamp);
+    }
+  }
+
+  void leaveStanding(List<Candidate> deferred) {
+    standing.addAll(flagsFor(deferred));
+  }
+
+  /** Lifts what is left of the flags that condemning these entities took. */
+  void liftFor(List<Candidate> condemned) {
+    lift(List.copyOf(flagsFor(condemned)));
+  }
+
+  /** Lifts both kinds of flag from the entities. */
+  void liftFrom(List<String> ids) {
+    lift(
+        ids.stream()
+            .flatMap(id -> Stream.of(Keys.condemned(id), Keys.sourcesCondemned(id)))
+            .toList());
+  }
+
+  private void lift(List<ByteString> flags) {
+    List<ByteString> keys = flags.stream().filter(key -> !standing.contains(key)).toList();
+    if (keys.isEmpty()) {
+      return;
+    }
+    List<Version> tombstones = new ArrayList<>();
+    branch
+        .reading()
+        .live(
+            branch.latest(),
+            Lists.transform(keys, Spans::of),
+            (version, index) -> {
+              if (version.getValue().equals(Condemned.FLAGGED)) {
+                tombstones.add(Records.tombstone(version.getKey()));
+              }
+            });
+    Lists.partition(tombstones, PER_COMMIT).forEach(branch::write);
+  }
+
+  private static Set<ByteString> flagsFor(List<Candidate> condemned) {
+    Set<ByteString> keys = new LinkedHashSet<>();
+    condemned.forEach(each -> keys.add(Keys.condemned(each.id)));
+    targetsOf(condemned).forEach(each -> keys.add(Keys.sourcesCondemned(each.id)));
+    return keys;
+  }
+
+  private static Stream<Candidate> targetsOf(List<Candidate> sources) {
+    return sources.stream().flatMap(source -> source.targets.stream());
+  }
+
+  private static Version flag(ByteString key) {
+    return Records.of(key, Condemned.FLAGGED);
+  }
+}

@@ -1,0 +1,91 @@
+package org.branchgraph.core.collector.sweep;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.sweep.Candidate.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows links both ways from some unmarked entities, through other unmarked ones, to find the
+ * components that they lie in. On a fork these take in inherited entities, which it never wrote to.
+ */
+final class Survey {
+  private final Findings findings;
+  private final UnaryOperator<List<String>> unmarkedOf;
+
+  /** Unmarked and unread. Sources come first, depth first, since they have to go first. */
+  private final Deque<Candidate> frontier = new ArrayDeque<>();
+
+  private final Set<Candidate> asked = new HashSet<>();
+
+  Survey(BranchAccess branch, UnaryOperator<List<String>> unmarkedOf) {
+    this.findings = new Findings(branch, branch.latest());
+    this.unmarkedOf = unmarkedOf;
+  }
+
+  Findings findings() {
+    return findings;
+  }
+
+  /**
+   * Returns the components, of which some may be incomplete if the survey reached its size. Seeds
+   * are taken only while it is small, so that the rest of the room goes to finishing what is begun;
+   * until then they fill every batch, and a long chain does not cost a round trip for each link.
+   */
+  List<Component> explore(Iterator<String> seeds, long seededRecords, long recordsMax) {
+    while (findings.records() < recordsMax) {
+      Set<Candidate> batch = new LinkedHashSet<>();
+      while (batch.size() < Reading.SPANS_AT_ONCE) {
+        Candidate next = frontier.poll();
+        if (next == null && (findings.records() >= seededRecords || !seeds.hasNext())) {
+          break;
+        }
+        next = next == null ? findings.candidate(seeds.next()) : next;
+        if (next.state == State.UNREAD) {
+          batch.add(next);
+        }
+      }
+      if (batch.isEmpty()) {
+        break;
+      }
+      findings.read(List.copyOf(batch), version -> {});
+      widen(batch);
+    }
+    return Component.among(findings.candidates());
+  }
+
+  /** Where the survey would have gone on, had it had room. */
+  @Nullable String nextUnread() {
+    return frontier.stream()
+        .filter(candidate -> candidate.state == State.UNREAD)
+        .map(candidate -> candidate.id)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void widen(Collection<Candidate> read) {
+    List<Candidate> met = new ArrayList<>();
+    for (Candidate candidate : read) {
+      for (List<Candidate> ends : List.of(candidate.sources, candidate.targets)) {
+        ends.stream().filter(end -> end.state == State.UNREAD && asked.add(end)).forEach(met::add);
+      }
+    }
+    met.forEach(candidate -> candidate.state = State.KEPT);
+    for (String id : unmarkedOf.apply(met.stream().map(candidate -> candidate.id).toList())) {
+      findings.candidate(id).state = State.UNREAD;
+      frontier.addLast(findings.candidate(id));
+    }
+    for (Candidate candidate : read) {
+      candidate.sources.stream().filter(end -> end.state == State.UNREAD).forEach(frontier::push);
+    }
+  }
+}

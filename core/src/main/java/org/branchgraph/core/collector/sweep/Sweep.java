@@ -1,0 +1,172 @@
+package org.branchgraph.core.collector.sweep;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.partitioningBy;
+
+import com.google.common.collect.Iterators;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import org.branchgraph.api.GarbageEntity;
+import org.branchgraph.api.Pass;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.collector.scan.Turns;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/** One pass's sweep of one branch, in rounds of bounded size. */
+public final class Sweep {
+  private static final int RECORDS_PER_COMMIT = 1000;
+  private static final int COMMITS_AT_ONCE = 3;
+  private static final int SMALL_SURVEYS_IN_MEMORY = 64;
+  private static final int LISTED_MAX = 10_000;
+
+  /**
+   * What all of a pass's sweeps have in common.
+   *
+   * @param old versions above this stamp are young
+   * @param recordsMax the most records to hold in memory, and so to remove in one commit
+   * @param largeRounds lets one sweep at a time come near that many
+   * @param pass says whether this is a dry run, and takes the counts
+   */
+  public record Terms(long old, long recordsMax, Turns largeRounds, Pass.Builder pass) {}
+
+  private final BranchAccess branch;
+  private final Advice advice;
+  private final LongUnaryOperator fence;
+  private final Terms terms;
+  private final Pass.Builder pass;
+  private final Flags flags;
+
+  /** Garbage that a round has dealt with and left in place; no later one starts from it. */
+  private final Set<String> counted = new HashSet<>();
+
+  /**
+   * @param fence tries to fence the branch at a stamp, and returns the stamp that it reached
+   */
+  public Sweep(
+      Gateway gateway, Branch branch, Advice advice, LongUnaryOperator fence, Terms terms) {
+    this.branch = new BranchAccess(gateway, branch);
+    this.advice = advice;
+    this.fence = fence;
+    this.terms = terms;
+    pass = terms.pass();
+    flags = new Flags(this.branch);
+  }
+
+  public void run() {
+    Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !counted.contains(id));
+    while (seeds.hasNext()) {
+      Survey survey = new Survey(branch, advice::unmarkedOf);
+      long small = terms.recordsMax() / SMALL_SURVEYS_IN_MEMORY;
+      List<Component> components = survey.explore(seeds, small, small);
+      if (survey.nextUnread() == null && !seeds.hasNext()) {
+        sweep(survey.findings(), components);
+      } else {
+        terms.largeRounds().take(() -> largeRound(survey, seeds));
+      }
+    }
+    if (!pass.getDryRun()) {
+      Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
+          .forEachRemaining(flags::liftFrom);
+    }
+  }
+
+  /** Sweeps the components that fit in memory, and then slices the largest that does not. */
+  private Done largeRound(Survey survey, Iterator<String> seeds) {
+    Map<Boolean, List<Component>> byCompleteness =
+        survey.explore(seeds, terms.recordsMax() / 8, terms.recordsMax()).stream()
+            .collect(partitioningBy(Component::isComplete));
+    sweep(survey.findings(), byCompleteness.getOrDefault(true, List.of()));
+    String giant =
+        byCompleteness.getOrDefault(false, List.of()).stream()
+            .max(comparingLong(Component::records))
+            .map(largest -> largest.members().getFirst().id)
+            .orElse(null);
+    while (giant != null) {
+      giant = slice(giant);
+    }
+    return Done.DONE;
+  }
+
+  /**
+   * Takes what fits of one component from its upstream end, and names where to go on, if at all.
+   */
+  private @Nullable String slice(String member) {
+    Survey survey = new Survey(branch, advice::unmarkedOf);
+    List<Component> part = survey.explore(List.of(member).iterator(), 1, terms.recordsMax());
+    if (sweep(survey.findings(), part) > 0) {
+      return survey.nextUnread();
+    }
+    List<Candidate> members = Component.membersOf(part);
+    members.forEach(each -> counted.add(each.id));
+    if (survey.nextUnread() != null && members.stream().noneMatch(Candidate::isDoomed)) {
+      pass.setProblem(
+          "the garbage around '%s' on branch '%s' has a cycle of over %d records; %s"
+              .formatted(
+                  member, branch.name(), terms.recordsMax(), "give the nodes a larger heap"));
+    }
+    return null;
+  }
+
+  /** Returns how many entities went. */
+  private long sweep(Findings findings, List<Component> surveyed) {
+    List<Candidate> members = Component.membersOf(surveyed);
+    Findings.spareLinked(members);
+    List<Component> components = Component.among(members);
+    List<Candidate> doomed = Component.membersOf(components);
+    if (pass.getDryRun()) {
+      doomed.stream().filter(each -> counted.add(each.id)).forEach(this::list);
+      return 0;
+    } else if (doomed.isEmpty()) {
+      return 0;
+    }
+    flags.condemn(findings, doomed);
+    long fenced =
+        fence.applyAsLong(
+            components.stream().mapToLong(Component::flaggedSince).max().orElseThrow());
+    Map<Boolean, List<Component>> byReadiness =
+        components.stream().collect(partitioningBy(each -> each.flaggedSince() <= fenced));
+    defer(Component.membersOf(byReadiness.getOrDefault(false, List.of())));
+    return delete(byReadiness.getOrDefault(true, List.of()), fenced);
+  }
+
+  private void list(Candidate garbage) {
+    pass.setCollected(pass.getCollected() + 1);
+    if (pass.getGarbageCount() < LISTED_MAX) {
+      pass.addGarbage(GarbageEntity.newBuilder().setBranch(branch.name()).setId(garbage.id));
+    }
+  }
+
+  private void defer(List<Candidate> deferred) {
+    flags.leaveStanding(deferred);
+    long newly = deferred.stream().filter(each -> counted.add(each.id)).count();
+    pass.setDeferred(pass.getDeferred() + newly);
+  }
+
+  private long delete(List<Component> components, long fenced) {
+    if (components.isEmpty()) {
+      return 0;
+    }
+    Deletion deletion = new Deletion(branch, terms.old(), fenced);
+    List<Integer> removed =
+        Parallel.map(
+            branch.lane(),
+            Component.batches(components, RECORDS_PER_COMMIT),
+            COMMITS_AT_ONCE,
+            batch -> count(batch, deletion.delete(batch)));
+    flags.liftFor(Component.membersOf(components));
+    return removed.stream().mapToLong(Integer::longValue).sum();
+  }
+
+  private int count(List<Component> batch, int removed) {
+    pass.setCollected(pass.getCollected() + removed);
+    pass.setRescued(pass.getRescued() + Component.membersOf(batch).size() - removed);
+    return removed;
+  }
+}
