@@ -1,9 +1,9 @@
 package org.branchgraph.bench;
 
-import java.util.Objects;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.branchgraph.api.Pass;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Max;

@@ -4,27 +4,19 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.LocalNode;
+import org.branchgraph.local.Ports;
 
 /** Local clusters that go, with their folders, when this is closed or the process is stopped. */
 public final class Scratch implements AutoCloseable {
-  /** Below the range from which Linux picks the ports of outgoing connections. */
-  private static final int PORT_MIN = 10_000;
-
-  private static final int PORT_MAX = 20_000;
-  private static final int PORT_TRIES = 200;
-
   private final Path root;
   private final Thread onExit = new Thread(this::remove);
   private final List<Path> folders = new CopyOnWriteArrayList<>();
@@ -41,9 +33,8 @@ public final class Scratch implements AutoCloseable {
 
   /** Starts the clusters side by side. Their specs' ports are ignored. */
   public List<LocalCluster> start(List<ClusterSpec> specs) {
-    int ports = specs.stream().mapToInt(spec -> spec.nodes() * ClusterSpec.PORT_STEP).sum();
     if (nextPort == 0) {
-      nextPort = freePorts(ports);
+      nextPort = Ports.freeFor(specs.stream().mapToInt(ClusterSpec::nodes).sum());
     }
     var clusters = new LocalCluster[specs.size()];
     List<Runnable> starts = new ArrayList<>();
@@ -80,7 +71,7 @@ public final class Scratch implements AutoCloseable {
     remove();
   }
 
-  public static void deleteTree(Path folder) {
+  private static void deleteTree(Path folder) {
     try {
       if (Files.exists(folder)) {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -99,23 +90,5 @@ public final class Scratch implements AutoCloseable {
   /** Goes by the folder, so that it also finds the nodes of a cluster that is still starting. */
   private static List<LocalNode> nodesIn(Path folder) {
     return LocalCluster.specOf(folder).isEmpty() ? List.of() : LocalCluster.open(folder).nodes();
-  }
-
-  private static int freePorts(int count) {
-    for (int tries = 0; tries < PORT_TRIES; tries++) {
-      int first = ThreadLocalRandom.current().nextInt(PORT_MIN, PORT_MAX);
-      if (IntStream.range(first, first + count).allMatch(Scratch::isFree)) {
-        return first;
-      }
-    }
-    throw new IllegalStateException("found no " + count + " free ports in a row; pass --port");
-  }
-
-  private static boolean isFree(int port) {
-    try (var socket = new ServerSocket(port)) {
-      return true;
-    } catch (IOException inUse) {
-      return false;
-    }
   }
 }
