@@ -19,14 +19,16 @@ public record View(List<Layer> layers) {
   public static View of(CatalogView catalog, Branch branch, long stamp, boolean pinned) {
     List<Layer> layers = new ArrayList<>(2);
     layers.add(layer(branch, stamp, pinned));
+    boolean kept = pinned;
     for (Branch child = branch; child.getParent() != 0; ) {
       Branch parent = catalog.branch(child.getParent());
       if (parent == null) {
         throw NOT_FOUND.because("branch '" + branch.getName() + "' has been deleted");
       }
       long above = layers.getLast().stamp();
+      kept |= above >= child.getForkedAt();
       if (above < child.getForkedAt()) {
-        layers.add(layer(parent, above, pinned));
+        layers.add(layer(parent, above, kept));
       } else if (parent.getMirror()) {
         layers.add(new Layer(parent.getId(), child.getForkedAt(), child.getSettledAt(), true));
       } else {
