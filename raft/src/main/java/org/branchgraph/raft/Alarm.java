@@ -1,0 +1,52 @@
+package org.branchgraph.raft;
+
+import com.google.common.base.Throwables;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Reports the first thing that the node cannot go on from. From then on its members are silent. */
+final class Alarm {
+  private final RaftReplication.Alarms listener;
+  private final AtomicBoolean silenced = new AtomicBoolean();
+
+  Alarm(RaftReplication.Alarms listener) {
+    this.listener = listener;
+  }
+
+  boolean silenced() {
+    return silenced.get();
+  }
+
+  /** For an orderly stop. */
+  void silence() {
+    silenced.set(true);
+  }
+
+  void outdated(String evidence) {
+    if (silenced.compareAndSet(false, true)) {
+      listener.outdated(evidence);
+    }
+  }
+
+  void failed(Throwable cause) {
+    if (Throwables.getRootCause(cause) instanceof DamagedLogException damage) {
+      outdated(String.valueOf(damage.getMessage()));
+    } else if (silenced.compareAndSet(false, true)) {
+      listener.failed(cause);
+    }
+  }
+
+  /** The task, with whatever it throws reported. Executors and the library would swallow it. */
+  Runnable guard(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        // A member that is stopped cancels the work that waits for it.
+        if (!(Throwables.getRootCause(e) instanceof CancellationException)) {
+          failed(e);
+        }
+      }
+    };
+  }
+}

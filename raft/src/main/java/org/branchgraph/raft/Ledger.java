@@ -1,0 +1,168 @@
+package org.branchgraph.raft;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.raft.format.Hearsay;
+import org.branchgraph.raft.format.MemberState;
+import org.branchgraph.raft.wal.Wal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one group's records into the shared log, and keeps what is not an entry. Thread-safe.
+ *
+ * <p>A record is {@code group(4) type(1) counter(8) body}. The counter rises with every promise
+ * that the member makes: a vote, an append, a snapshot taken in. Its durable value rides on all
+ * messages, so the other members can tell if this disk ever forgets one.
+ */
+final class Ledger {
+  static final int HEADER_BYTES = 13;
+  static final byte STATE = 0;
+  static final byte HEARSAY = 1;
+  static final byte ENTRY = 2;
+  static final byte TRUNCATION = 3;
+  private static final int HEARD_MAX = 8;
+
+  /** A record's place in the log, and the counter that is durable along with it. */
+  record Receipt(long position, long counter) {}
+
+  private final int group;
+  private final Wal wal;
+  private final Map<Member, Long> heard = new HashMap<>();
+  private final AtomicLong durableCounter = new AtomicLong();
+  private volatile MemberState state = MemberState.getDefaultInstance();
+  private volatile LogId committed = new LogId();
+  private long counter;
+
+  Ledger(int group, Wal wal) {
+    this.group = group;
+    this.wal = wal;
+  }
+
+  int group() {
+    return group;
+  }
+
+  MemberState state() {
+    return state;
+  }
+
+  @Nullable SnapshotMeta snapshot() {
+    MemberState current = state;
+    return current.getSnapshot().isEmpty()
+        ? null
+        : Protos.parse(SnapshotMeta.getDefaultInstance().getParserForType(), current.getSnapshot());
+  }
+
+  synchronized long counter() {
+    return counter;
+  }
+
+  long durableCounter() {
+    return durableCounter.get();
+  }
+
+  /** The highest counter heard from another member. */
+  synchronized long heardFrom(Member member) {
+    return heard.getOrDefault(member, 0L);
+  }
+
+  synchronized void hear(Member member, long itsCounter) {
+    heard.merge(member, itsCounter, Math::max);
+  }
+
+  synchronized void forgetFormerMembers(List<Member> members) {
+    if (heard.size() > HEARD_MAX) {
+      heard.keySet().retainAll(members);
+    }
+  }
+
+  LogId committed() {
+    return committed;
+  }
+
+  void noteCommitted(LogId entry) {
+    committed = entry;
+  }
+
+  /** Changes the state in a way that may be lost in a crash. */
+  synchronized Receipt update(Consumer<MemberState.Builder> change) {
+    MemberState.Builder changed = state.toBuilder();
+    change.accept(changed);
+    state = changed.build();
+    return new Receipt(append(STATE, ByteBuffer.wrap(state.toByteArray())), counter);
+  }
+
+  /** Raises the counter. The receipt covers all that was appended before. */
+  synchronized Receipt promise() {
+    counter++;
+    return appendHearsay();
+  }
+
+  void sync(Receipt receipt) {
+    wal.sync(receipt.position());
+    durableCounter.accumulateAndGet(receipt.counter(), Math::max);
+  }
+
+  /** Writes everything again, so that no earlier segment is needed for it. */
+  synchronized long restate() {
+    update(unchanged -> {});
+    return appendHearsay().position();
+  }
+
+  /** Ends the present member for good. Its entries must have been truncated. */
+  synchronized void retire() {
+    MemberState.Builder blank = MemberState.newBuilder().addAllRetired(state.getRetiredList());
+    state = blank.addRetired(state.getIncarnation()).build();
+    counter = 0;
+    durableCounter.set(0);
+    committed = new LogId();
+    heard.clear();
+    restate();
+  }
+
+  synchronized long append(byte type, ByteBuffer... body) {
+    ByteBuffer[] parts = new ByteBuffer[1 + body.length];
+    parts[0] = ByteBuffer.allocate(HEADER_BYTES).putInt(group).put(type).putLong(counter).flip();
+    System.arraycopy(body, 0, parts, 1, body.length);
+    return wal.append(parts);
+  }
+
+  /** Takes in a record at start. The buffer stands after the type, and is left at the body. */
+  synchronized void replay(byte type, ByteBuffer record) throws IOException {
+    counter = record.getLong();
+    durableCounter.set(counter);
+    if (type == STATE) {
+      state = MemberState.parseFrom(record);
+    } else if (type == HEARSAY) {
+      Hearsay hearsay = Hearsay.parseFrom(record);
+      committed = new LogId(hearsay.getCommittedIndex(), hearsay.getCommittedTerm());
+      heard.clear();
+      for (Hearsay.Heard one : hearsay.getHeardList()) {
+        heard.put(PeerIds.member(one.getNode(), one.getIncarnation()), one.getCounter());
+      }
+    }
+  }
+
+  private Receipt appendHearsay() {
+    LogId known = committed;
+    Hearsay.Builder hearsay =
+        Hearsay.newBuilder().setCommittedIndex(known.getIndex()).setCommittedTerm(known.getTerm());
+    heard.forEach(
+        (member, itsCounter) ->
+            hearsay.addHeard(
+                Hearsay.Heard.newBuilder()
+                    .setNode(member.getNode())
+                    .setIncarnation(member.getIncarnation())
+                    .setCounter(itsCounter)));
+    return new Receipt(append(HEARSAY, ByteBuffer.wrap(hearsay.build().toByteArray())), counter);
+  }
+}

@@ -1,0 +1,68 @@
+package org.branchgraph.raft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.raft.format.MemberState;
+
+/** How a member begins, given what the log and the store hold for its group. */
+enum Opening {
+  FOUNDED,
+  /** It goes on from its log, or has none and waits for a snapshot. */
+  RESUMED,
+  /** It must never take part. */
+  BARRED;
+
+  static final long FOUNDING_TERM = 1;
+
+  /** Compares the two, and brings the log into line with the member. */
+  static Opening of(EntryLog entries, Member self, StateMachine machine, Alarm alarm) {
+    Ledger ledger = entries.ledger();
+    MemberState state = ledger.state();
+    long applied = machine.appliedIndex();
+    if (state.getRetiredList().contains(self.getIncarnation())) {
+      return BARRED;
+    }
+    if (state.equals(MemberState.getDefaultInstance()) && applied > Replication.FOUNDING_INDEX) {
+      alarm.outdated("the store holds group " + ledger.group() + ", but the log does not");
+      return BARRED;
+    }
+    if (state.hasIncarnation() && state.getIncarnation() != self.getIncarnation()) {
+      entries.retire();
+    }
+    ledger.update(changed -> changed.setIncarnation(self.getIncarnation()));
+    if (applied < ledger.state().getFlushedIndex()) {
+      alarm.outdated(
+          "the store holds group %d up to entry %d, but had flushed entry %d"
+              .formatted(ledger.group(), applied, ledger.state().getFlushedIndex()));
+      return BARRED;
+    }
+    if (ledger.snapshot() == null
+        && applied == Replication.FOUNDING_INDEX
+        && machine.founders().contains(self)) {
+      found(entries, machine);
+      return FOUNDED;
+    }
+    return RESUMED;
+  }
+
+  /** Every founder pretends to have taken the same snapshot. Lost in a crash, it is made again. */
+  private static void found(EntryLog entries, StateMachine machine) {
+    SnapshotMeta snapshot =
+        SnapshotMeta.newBuilder()
+            .setLastIncludedIndex(Replication.FOUNDING_INDEX)
+            .setLastIncludedTerm(FOUNDING_TERM)
+            .addAllPeers(PeerIds.names(machine.founders().stream().map(PeerIds::of).toList()))
+            .build();
+    entries
+        .ledger()
+        .update(
+            state ->
+                state
+                    .setTerm(Math.max(FOUNDING_TERM, state.getTerm()))
+                    .setSnapshot(snapshot.toByteString())
+                    .setFlushedIndex(Replication.FOUNDING_INDEX));
+    entries.truncatePrefix(Replication.FOUNDING_INDEX + 1);
+  }
+}

@@ -1,0 +1,126 @@
+package org.branchgraph.raft;
+
+import com.google.protobuf.Empty;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.raft.Envelope.Kind;
+import org.branchgraph.transport.Traffic;
+
+/**
+ * Keeps a member out of its group until the others have confirmed that its disk forgot nothing.
+ * Until then it writes no promise, so its counter cannot catch up with what they remember.
+ */
+final class Vouching {
+  /** How long to wait for the rest, once a majority has answered. Longer than the news takes. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final long NEWS_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+  private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final GroupMember member;
+  private final long openedNanos = System.nanoTime();
+  private final Map<Member, Long> lastHeardNanos = new ConcurrentHashMap<>();
+  private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> vouched = new CompletableFuture<>();
+  private long newsNanos = openedNanos;
+
+  Vouching(GroupMember member) {
+    this.member = member;
+  }
+
+  CompletableFuture<Void> vouched() {
+    return vouched;
+  }
+
+  /** Takes a message's envelope as testimony. Returns false if it shows the disk to be outdated. */
+  boolean admit(Member sender, Envelope envelope) {
+    Ledger ledger = member.entries().ledger();
+    long counter = ledger.counter();
+    if (member.isSilent()) {
+      // It may have been erased, and its counter with it, since the message was addressed.
+      return false;
+    } else if (envelope.heard() > counter) {
+      member
+          .host()
+          .alarm()
+          .outdated(
+              "%s has seen write %d of this node in group %d, but the log here ends at write %d"
+                  .formatted(sender.getNode(), envelope.heard(), member.group(), counter));
+      return false;
+    }
+    ledger.hear(sender, envelope.counter());
+    lastHeardNanos.put(sender, System.nanoTime());
+    decide();
+    return true;
+  }
+
+  void unreachable(String node) {
+    if (!vouched.isDone()) {
+      unreachable.add(node);
+      decide();
+    }
+  }
+
+  /** A member with no state cannot ask, but by now any witness in reach has sent it news. */
+  boolean hasWaitedForWitnesses() {
+    return System.nanoTime() - openedNanos > PATIENCE_NANOS;
+  }
+
+  boolean isAnyMemberAbsent() {
+    long now = System.nanoTime();
+    return member.others().stream()
+        .anyMatch(other -> now - lastHeardNanos.getOrDefault(other, openedNanos) > ABSENCE_NANOS);
+  }
+
+  /** Asks those who have not answered yet. */
+  void greet() {
+    send(Kind.GREETING, member.others().stream().filter(other -> !hasAnswered(other)).toList());
+    decide();
+  }
+
+  /** Followers exchange nothing else, and any of them may be the only witness in reach. */
+  void tick() {
+    long now = System.nanoTime();
+    if (!vouched.isDone()) {
+      greet();
+    } else if (now - newsNanos > NEWS_NANOS) {
+      newsNanos = now;
+      List<Member> others = member.others();
+      send(Kind.NEWS, others);
+      lastHeardNanos.keySet().retainAll(others);
+      member.entries().ledger().forgetFormerMembers(others);
+    }
+  }
+
+  private void send(Kind kind, List<Member> recipients) {
+    for (Member other : recipients) {
+      member
+          .post()
+          .tell(member, new Post.Route(other, Traffic.PULSE), kind, Empty.getDefaultInstance());
+    }
+  }
+
+  private boolean hasAnswered(Member other) {
+    return lastHeardNanos.containsKey(other);
+  }
+
+  /** A witness need not be in the configuration known here, which may be long out of date. */
+  private void decide() {
+    if (vouched.isDone() || member.host().alarm().silenced()) {
+      return;
+    }
+    List<Member> others = member.others();
+    boolean majority = lastHeardNanos.size() >= (others.size() + 1) / 2;
+    boolean allInReach =
+        others.stream()
+            .allMatch(other -> hasAnswered(other) || unreachable.contains(other.getNode()));
+    if (majority && (allInReach || hasWaitedForWitnesses())) {
+      vouched.complete(null);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package org.branchgraph.raft.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import org.branchgraph.raft.DamagedLogException;
+
+/** One open file of the log. */
+record Segment(Path path, FileChannel file, int salt) {
+  static final int BYTES = 8 << 20;
+  static final int HEADER_BYTES = 16;
+  static final int FORMAT_VERSION = 1;
+  private static final int MAGIC = 0x4247574c;
+  private static final int ZEROS_BYTES = 256 << 10;
+  private static final SecureRandom SALTS = new SecureRandom();
+
+  /**
+   * Makes a new or used file an empty segment.
+   *
+   * @param fill whether to write all its blocks now, so that later syncs change no metadata
+   */
+  static Segment blank(Path path, boolean fill) throws IOException {
+    FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
+    for (long at = file.size(); fill && at < BYTES; at += ZEROS_BYTES) {
+      Disk.write(file, at, ByteBuffer.allocate(ZEROS_BYTES));
+    }
+    int salt = SALTS.nextInt() | 1;
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(salt);
+    header.putInt(Disk.checksum(header.array(), 0, header.position()));
+    Disk.write(file, 0, header.flip());
+    file.force(true);
+    return new Segment(path, file, salt);
+  }
+
+  static Segment open(Path path) throws IOException {
+    FileChannel file = FileChannel.open(path, READ, WRITE);
+    try {
+      return new Segment(path, file, saltIn(Disk.read(file, 0, HEADER_BYTES), path));
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private static int saltIn(ByteBuffer header, Path path) throws IOException {
+    int checked = HEADER_BYTES - Integer.BYTES;
+    if (header.limit() < HEADER_BYTES
+        || header.getInt(checked) != Disk.checksum(header.array(), 0, checked)
+        || header.getInt() != MAGIC) {
+      throw new DamagedLogException(path + " has a corrupt header");
+    }
+    int version = header.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has log format %d, and this release reads only %d; run the release that wrote it"
+              .formatted(path, version, FORMAT_VERSION));
+    }
+    return header.getInt();
+  }
+
+  Segment moveTo(Path target) throws IOException {
+    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    Disk.syncFolder(target.toAbsolutePath().resolveSibling("."));
+    return new Segment(target, file, salt);
+  }
+}

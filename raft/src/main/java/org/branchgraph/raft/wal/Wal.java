@@ -1,0 +1,192 @@
+package org.branchgraph.raft.wal;
+
+import java.io.Closeable;
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.raft.DamagedLogException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only log with group commit. Thread-safe. It has no thread of its own: the first caller
+ * to need a sync writes for everybody, and what is appended meanwhile forms the next batch.
+ *
+ * <p>A record's position is its segment's number and its offset there; later ones compare higher.
+ */
+public final class Wal implements Closeable {
+  /** A segment ends early, so that its last batch seldom makes the file grow. */
+  private static final int FULL_BYTES = Segment.BYTES - (256 << 10);
+
+  private static final int STAGING_BYTES = 1 << 20;
+
+  /** Gets each record at start, oldest first. The payload is valid during the call only. */
+  @FunctionalInterface
+  public interface Reader {
+    void read(long position, ByteBuffer payload) throws IOException;
+  }
+
+  private final Segments segments;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition written = lock.newCondition();
+
+  /** Spares every writing thread the JDK's own direct buffer, which would stay as large as ever. */
+  private final ByteBuffer staging = ByteBuffer.allocateDirect(STAGING_BYTES);
+
+  private WriteBatch open = new WriteBatch();
+
+  /** Null while it is being written. */
+  private @Nullable WriteBatch idle = new WriteBatch();
+
+  private long openPosition;
+  private long lastSequence;
+  private @Nullable IOException failure;
+  private volatile long durableBelow;
+  private volatile long appendedRecords;
+
+  public Wal(Path folder) {
+    segments = new Segments(folder);
+  }
+
+  /** Reads the log back. Call it once, before anything else. */
+  public void recover(Reader reader) throws IOException {
+    segments.open();
+    Recovery recovery = new Recovery(reader);
+    int last = 0;
+    for (Map.Entry<Integer, Segment> segment : segments.inUse().entrySet()) {
+      last = segment.getKey();
+      recovery.replay(last, segment.getValue());
+    }
+    segments.prepareSpare();
+    lastSequence = recovery.lastSequence();
+    // A torn batch is left behind rather than overwritten, so no part of it can come back.
+    openPosition = position(last + 1, Segment.HEADER_BYTES);
+    durableBelow = openPosition;
+  }
+
+  /** Buffers one record made of the parts, and returns its position. Does not wait for the disk. */
+  public long append(ByteBuffer... parts) {
+    lock.lock();
+    try {
+      appendedRecords++;
+      return openPosition + open.add(parts);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns once the record at the position, and every earlier one, is durable. */
+  public void sync(long position) {
+    lock.lock();
+    try {
+      while (position >= durableBelow) {
+        if (failure != null) {
+          throw new IOError(failure);
+        } else if (idle == null) {
+          written.awaitUninterruptibly();
+        } else {
+          writeOpenBatch(idle);
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** The payload of a record whose segment has not been released. */
+  public ByteBuffer read(long position) throws IOException {
+    if (position >= durableBelow) {
+      sync(position);
+    }
+    Segment segment = Invariants.present(segments.inUse().get(segmentOf(position)), "a segment");
+    ByteBuffer header = Disk.read(segment.file(), (int) position, WriteBatch.RECORD_HEADER_BYTES);
+    if (header.limit() == WriteBatch.RECORD_HEADER_BYTES) {
+      int length = header.getInt();
+      ByteBuffer payload = Disk.read(segment.file(), (int) position + header.limit(), length);
+      if (length > 0 && header.getInt() == Disk.checksum(payload.array(), 0, payload.limit())) {
+        return payload;
+      }
+    }
+    throw new DamagedLogException(segment.path() + " is corrupt at byte " + (int) position);
+  }
+
+  /** The segment that is being written. */
+  public int headSegment() {
+    return segmentOf(durableBelow);
+  }
+
+  /** The oldest segment that has not been released. */
+  public int tailSegment() {
+    Map.Entry<Integer, Segment> oldest = segments.inUse().firstEntry();
+    return oldest == null ? headSegment() : oldest.getKey();
+  }
+
+  public long appendedRecords() {
+    return appendedRecords;
+  }
+
+  /** Gives up the segments before this one. Slow; one caller at a time. */
+  public void releaseBefore(int segment) throws IOException {
+    segments.releaseBefore(segment);
+  }
+
+  /** Has the next segment's file ready before it is needed. Slow if there is none. */
+  public void prepareSpare() throws IOException {
+    segments.prepareSpare();
+  }
+
+  @Override
+  public void close() throws IOException {
+    segments.close();
+  }
+
+  public static int segmentOf(long position) {
+    return (int) (position >> Integer.SIZE);
+  }
+
+  static long position(int segment, int offset) {
+    return (long) segment << Integer.SIZE | offset;
+  }
+
+  /** Called with the lock, which it gives up while the disk works. */
+  private void writeOpenBatch(WriteBatch next) {
+    WriteBatch batch = open;
+    long start = openPosition;
+    long end = start + batch.size();
+    open = next;
+    idle = null;
+    openPosition =
+        (int) end < FULL_BYTES ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
+    IOException failed = null;
+    lock.unlock();
+    try {
+      write(batch, start);
+    } catch (IOException e) {
+      failed = e;
+    } finally {
+      lock.lock();
+    }
+    // After a failed sync the kernel may have dropped the pages, so nothing is ever tried again.
+    failure = failed;
+    if (failed == null) {
+      durableBelow = openPosition;
+    }
+    batch.clear();
+    idle = batch;
+    written.signalAll();
+  }
+
+  private void write(WriteBatch batch, long start) throws IOException {
+    Segment segment = segments.forWriting(segmentOf(start));
+    ByteBuffer bytes = batch.seal(segment.salt(), ++lastSequence);
+    for (int done = 0; done < bytes.limit(); done += STAGING_BYTES) {
+      staging.clear().put(bytes.slice(done, Math.min(STAGING_BYTES, bytes.limit() - done)));
+      Disk.write(segment.file(), (int) start + done, staging.flip());
+    }
+    segment.file().force(false);
+  }
+}

@@ -1,0 +1,146 @@
+package org.branchgraph.raft;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.Transport;
+
+/** A node with real sockets and a real log. Stopping it loses what its store has not flushed. */
+final class TestNode implements RaftReplication.Alarms {
+  /** A round for every segment or hundred records, and no waiting for members that are behind. */
+  static final Checkpoints.Policy EAGER =
+      new Checkpoints.Policy(1, 100, Duration.ofHours(1), 0, 50);
+
+  /** An address for each node, so that no other socket takes its port while it is down. */
+  private static final AtomicInteger HOSTS = new AtomicInteger();
+
+  final String address;
+  final Path logFolder;
+  final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
+  private final Certificates certificates;
+  private final Queue<Throwable> errors;
+  MemoryStore store = new MemoryStore();
+  Checkpoints.Policy policy = Checkpoints.Policy.DEFAULT;
+  TestLane lane;
+  volatile String outdated;
+  private Transport transport;
+  private RaftReplication replication;
+
+  TestNode(Path logFolder, Certificates certificates, Queue<Throwable> errors) throws IOException {
+    this.logFolder = logFolder;
+    this.certificates = certificates;
+    this.errors = errors;
+    String host = "127.22.0." + (1 + HOSTS.getAndIncrement() % 250);
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+      address = host + ":" + free.getLocalPort();
+    }
+  }
+
+  Member member(int incarnation) {
+    return PeerIds.member(address, incarnation);
+  }
+
+  boolean isUp() {
+    return replication != null;
+  }
+
+  void start() throws IOException {
+    outdated = null;
+    transport = new Transport(address, certificates);
+    try {
+      replication = new RaftReplication(logFolder, transport, store, this, policy);
+    } catch (IOException e) {
+      transport.close();
+      throw e;
+    }
+    lane = new TestLane(errors::add);
+  }
+
+  /** Founds the group if it is among the founders and the store has nothing of it. */
+  Journal open(int group, Member self, List<Member> founders) {
+    Journal journal = new Journal(group, store, founders);
+    if (journal.applied == 0 && founders.contains(self)) {
+      journal.found();
+    }
+    return open(group, self, journal);
+  }
+
+  Journal open(int group, Member self, Journal journal) {
+    lane.call(() -> journal.log = replication.open(group, self, lane, journal));
+    journals.put(group, journal);
+    return journal;
+  }
+
+  void silence() {
+    replication.silence();
+  }
+
+  /** To its peers this is a crash: the sockets close without a word. */
+  void stop() {
+    if (isUp()) {
+      journals.clear();
+      replication.silence();
+      replication.close();
+      lane.close();
+      transport.close();
+      replication = null;
+      store = store.afterCrash();
+    }
+  }
+
+  List<Path> logFiles(String suffix) {
+    try (Stream<Path> files = Files.list(logFolder)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void wipe() throws IOException {
+    MoreFiles.deleteRecursively(logFolder, RecursiveDeleteOption.ALLOW_INSECURE);
+    store = new MemoryStore();
+  }
+
+  /** A copy of the disk, which can be put back. */
+  record Backup(Path folder, MemoryStore store) {}
+
+  Backup backUp() throws IOException {
+    Path copy = Files.createTempDirectory(logFolder.getParent(), "backup");
+    for (Path file : logFiles("")) {
+      if (!file.toString().endsWith(".spare")) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return new Backup(copy, store.afterCrash());
+  }
+
+  void restore(Backup backup) throws IOException {
+    wipe();
+    Files.move(backup.folder(), logFolder);
+    store = backup.store();
+  }
+
+  @Override
+  public void outdated(String evidence) {
+    outdated = evidence;
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    errors.add(cause);
+  }
+}
