@@ -35,7 +35,7 @@ public final class Changes {
     if (shard.getFrom() == position) {
       return false;
     } else if (running == null || running.getSplitAt() != position) {
-      beginSplit(update, shard.getId(), position, reserveShardIds(update, 1));
+      beginSplit(update, shard.getId(), position, (int) Figure.LAST_SHARD_ID.in(update) + 1);
     }
     return true;
   }
@@ -44,17 +44,12 @@ public final class Changes {
     return view.get(TABLE, Integer.toString(group));
   }
 
-  /** Returns the first of them. */
-  static int reserveShardIds(Catalog.Update update, int count) {
-    long last = Figure.LAST_SHARD_ID.in(update);
-    if (last + count >= Stamps.ISSUERS) {
-      throw INVALID_ARGUMENT.because("the cluster has used up its " + last + " shard ids");
-    }
-    Figure.LAST_SHARD_ID.set(update, last + count);
-    return (int) last + 1;
-  }
-
+  /** The new shard's id must be above every id used so far. */
   static void beginSplit(Catalog.Update update, int shard, long position, int child) {
+    if (child >= Stamps.ISSUERS) {
+      throw INVALID_ARGUMENT.because("the cluster has used up its " + (child - 1) + " shard ids");
+    }
+    Figure.LAST_SHARD_ID.set(update, child);
     begin(update, Change.newBuilder().setGroup(shard).setSplitAt(position).setChild(child));
   }
 

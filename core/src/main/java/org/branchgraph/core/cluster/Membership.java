@@ -65,6 +65,7 @@ public final class Membership {
     hosting = new Hosting(parts, this::siteOf);
     survey = new Survey(rpc, parts.catalog());
     duties = new Duties(lane, parts.catalog());
+    new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
     rpc.serve(Survey.REPORT, (slot, request) -> report(request));
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead(request));
   }

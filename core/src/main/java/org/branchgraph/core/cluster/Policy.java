@@ -3,9 +3,14 @@ package org.branchgraph.core.cluster;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.time.Duration;
+import java.util.List;
+import org.branchgraph.core.runtime.Stamps;
 
 /** Makes and checks the {@link Rules} that a cluster is founded with. */
 public final class Policy {
+  private static final Duration RETENTION_MAX = Duration.ofDays(3650);
+  private static final int FIRST_SHARDS_MAX = Stamps.ISSUERS / 4;
+
   private Policy() {}
 
   public static Rules.Builder defaults() {
@@ -28,8 +33,18 @@ public final class Policy {
           "%d replicas need as many nodes, but the cluster would start with %d"
               .formatted(replicas, founders));
     }
-    if (rules.getRetentionMillis() <= 0) {
-      throw INVALID_ARGUMENT.because("retention must be longer than zero");
+    long retention = rules.getRetentionMillis();
+    if (retention <= 0 || retention > RETENTION_MAX.toMillis()) {
+      throw INVALID_ARGUMENT.because("retention must be longer than zero, and at most ten years");
+    }
+    if (rules.getSplitBytes() <= 0 || rules.getAbsentAfterMillis() <= 0) {
+      throw INVALID_ARGUMENT.because("split_bytes and absent_after_millis must be positive");
+    }
+    for (int shards : List.of(rules.getMainShards(), rules.getForkShards(), founders)) {
+      if (shards < 0 || shards > FIRST_SHARDS_MAX) {
+        throw INVALID_ARGUMENT.because(
+            "founders, main_shards and fork_shards may each be at most " + FIRST_SHARDS_MAX);
+      }
     }
   }
 }

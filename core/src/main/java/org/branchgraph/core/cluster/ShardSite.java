@@ -24,14 +24,13 @@ final class ShardSite implements Site {
   private static final long SAMPLE_NANOS = 900_000_000;
   private static final double SMOOTHING_SECONDS = 4;
 
-  /** One replica's figures, sampled when a report asks for them. */
+  /** One replica's rates, sampled when a report asks for them. */
   private static final class Meter {
     long nanos;
     long commits;
     long reads;
     double commitRate;
     double readRate;
-    long bytes;
   }
 
   private final Rpc rpc;
@@ -92,10 +91,11 @@ final class ShardSite implements Site {
     }
     ReplicaStatus status = replica.status(0);
     Meter meter = sample(replica);
+    long bytes = bytes(replica.shard().getFrom(), replica.shard().getTo());
     report
         .setServing(replica.isLeader() || !status.getLeader().isEmpty())
         .setLagMillis(Math.max(0, clock.now() - status.getSafe()) / Stamps.MILLISECOND)
-        .setBytes(meter.bytes)
+        .setBytes(bytes)
         .setCommitsPerSecond((float) meter.commitRate)
         .setReadsPerSecond((float) meter.readRate);
     if (replica.isLeader()) {
@@ -103,7 +103,7 @@ final class ShardSite implements Site {
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
         report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
       }
-      if (meter.bytes > rules.getSplitBytes()) {
+      if (bytes > rules.getSplitBytes()) {
         report.setSizeSplit(SplitPoints.bySize(replica.shard(), this::bytes));
       }
     }
@@ -122,7 +122,6 @@ final class ShardSite implements Site {
       meter.commits = load.commits();
       meter.reads = load.reads();
       meter.nanos += elapsed;
-      meter.bytes = bytes(replica.shard().getFrom(), replica.shard().getTo());
     }
     return meter;
   }

@@ -1,0 +1,50 @@
+package org.branchgraph.core.cluster;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+
+/** Notes how long each node has been silent, and marks it absent or present again. */
+final class Attendance {
+  /** After a longer break between surveys, nothing is known of the time between. */
+  private static final long BREAK_MILLIS_MAX = 10_000;
+
+  /** A retired node is expected to go. */
+  private static final long RETIRED_SILENCE_MILLIS = 5000;
+
+  private final Lane lane;
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private Deadline unbrokenUntil;
+
+  Attendance(Lane lane) {
+    this.lane = lane;
+    unbrokenUntil = lane.deadline(0);
+  }
+
+  void take(Census census, Plan plan) {
+    if (unbrokenUntil.passed()) {
+      silentSinceNanos.clear();
+    }
+    unbrokenUntil = lane.deadline(BREAK_MILLIS_MAX);
+    for (NodeRow node : census.nodes()) {
+      boolean answered = census.report(node.getAddress()) != null;
+      if (answered) {
+        silentSinceNanos.remove(node.getAddress());
+      } else {
+        silentSinceNanos.putIfAbsent(node.getAddress(), lane.nanos());
+      }
+      long patience =
+          census.isRetired(node) ? RETIRED_SILENCE_MILLIS : census.rules.getAbsentAfterMillis();
+      if (node.getAbsent() ? answered : silentMillis(node.getAddress()) >= patience) {
+        plan.setAbsent(node, !answered);
+      }
+    }
+  }
+
+  long silentMillis(String node) {
+    Long since = silentSinceNanos.get(node);
+    return since == null ? 0 : (lane.nanos() - since) / 1_000_000;
+  }
+}

@@ -1,0 +1,189 @@
+package org.branchgraph.core.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One round's decisions, at most one for a group, and what each node will carry after them. */
+final class Plan {
+  private static final Logger LOG = LoggerFactory.getLogger(Plan.class);
+
+  /** It is taken only if what it was planned on still holds. */
+  private record Step(
+      String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {}
+
+  private final Census census;
+  private final List<NodeRow> staying;
+  private final Map<String, Seat> seats = new LinkedHashMap<>();
+  private final Map<Integer, Spread> spreads = new HashMap<>();
+  private final Set<Integer> decided = new HashSet<>();
+  private final List<Step> steps = new ArrayList<>();
+  private int splits;
+
+  Plan(Census census) {
+    this.census = census;
+    staying = Roster.staying(census.view);
+    for (NodeRow node : census.nodes()) {
+      seats.put(node.getAddress(), new Seat(node, census.report(node.getAddress())));
+    }
+    for (Census.Group group : census.groups()) {
+      for (Member member : group.row.getMembersList()) {
+        seat(member).groups.add(group);
+        seat(member).weight += weight(group, member);
+      }
+      Change change = group.change;
+      if (change != null && change.hasJoining()) {
+        noteCopy(
+            group, change.hasLeaving() ? change.getLeaving() : null, seat(change.getJoining()));
+      }
+    }
+  }
+
+  Seat seat(Member member) {
+    return Invariants.present(seats.get(member.getNode()), "the node of a member");
+  }
+
+  List<Seat> available() {
+    return seats.values().stream().filter(seat -> seat.available).toList();
+  }
+
+  /** How many nodes are not being retired. */
+  int size() {
+    return staying.size();
+  }
+
+  /** With no member, of a new follower. */
+  double weight(Census.Group group, @Nullable Member member) {
+    boolean leads = group.row.getMembers(0).equals(member);
+    return Seat.ofReplica(group, census.rules) + (leads ? Seat.ofLeading(group) : 0);
+  }
+
+  /** Whether the group has a leader to carry out a change, and none yet to carry out. */
+  boolean isFree(Census.Group group) {
+    return group.leader() != null && group.change == null && !decided.contains(group.id());
+  }
+
+  /** Whether the node may hold a replica of the group, in place of this member if one is given. */
+  Predicate<Seat> suits(Census.Group group, @Nullable Member leaving) {
+    List<NodeRow> others = Roster.nodesOf(census.view, group.row, leaving);
+    Spread spread = spreads.computeIfAbsent(others.size() + 1, size -> Spread.of(staying, size));
+    return seat -> spread.allows(seat.node, others);
+  }
+
+  /** The lightest node that can take the member's place now, if the leader can send a copy. */
+  @Nullable Seat target(Census.Group group, @Nullable Member leaving) {
+    if (!sender(group).canSend()) {
+      return null;
+    }
+    return seats.values().stream()
+        .filter(seat -> seat.canReceive() && (leaving == null || !seat.equals(seat(leaving))))
+        .filter(suits(group, leaving))
+        .min(Comparator.comparingDouble(seat -> seat.weight))
+        .orElse(null);
+  }
+
+  Seat sender(Census.Group group) {
+    Member leader = group.leader();
+    return seat(leader == null ? group.row.getMembers(0) : leader);
+  }
+
+  void move(Census.Group group, @Nullable Member leaving, Seat to, String reason) {
+    noteCopy(group, leaving, to);
+    to.rowChanged = true;
+    String from = leaving == null ? "" : " from " + seat(leaving).node.getName();
+    decide(
+        group,
+        "Copying %s%s to %s: %s"
+            .formatted(Groups.name(group.id()), from, to.node.getName(), reason),
+        update -> Changes.beginMove(update, group.id(), leaving, to.node.getAddress()));
+  }
+
+  private void noteCopy(Census.Group group, @Nullable Member leaving, Seat to) {
+    sender(group).sending++;
+    to.receiving++;
+    to.weight += weight(group, leaving);
+    if (leaving != null) {
+      seat(leaving).weight -= weight(group, leaving);
+    }
+  }
+
+  void prefer(Census.Group group, Member leader) {
+    List<Member> members = new ArrayList<>(group.row.getMembersList());
+    seat(members.getFirst()).weight -= Seat.ofLeading(group);
+    seat(leader).weight += Seat.ofLeading(group);
+    Collections.swap(members, 0, members.indexOf(leader));
+    decide(
+        group,
+        "Asking %s to lead %s".formatted(seat(leader).node.getName(), Groups.name(group.id())),
+        update -> Groups.put(update, group.row.toBuilder().clearMembers().addAllMembers(members)));
+  }
+
+  /** Does nothing if the position is not inside the shard: its report may be older than its row. */
+  void split(Census.Group group, long position, String reason) {
+    boolean inside = position > group.row.getFrom() && position < group.row.getTo();
+    long child = Figure.LAST_SHARD_ID.in(census.view) + splits + 1;
+    if (inside && child < Stamps.ISSUERS) {
+      splits++;
+      decide(
+          group,
+          "Splitting shard " + group.id() + ": " + reason,
+          update -> {
+            if (Figure.LAST_SHARD_ID.in(update) < child) {
+              Changes.beginSplit(update, group.id(), position, (int) child);
+            }
+          });
+    }
+  }
+
+  void setAbsent(NodeRow node, boolean absent) {
+    Invariants.present(seats.get(node.getAddress()), "a seat").rowChanged = true;
+    steps.add(
+        new Step(
+            (absent ? "Going on without node " : "Welcoming back node ") + node.getName(),
+            view -> node.equals(Roster.row(view, node.getAddress())),
+            update -> Roster.put(update, node.toBuilder().setAbsent(absent))));
+  }
+
+  void decide(Census.Group group, String description, Consumer<Catalog.Update> action) {
+    decided.add(group.id());
+    steps.add(
+        new Step(
+            description,
+            view ->
+                group.row.equals(Groups.get(view, group.id()))
+                    && Objects.equals(group.change, Changes.of(view, group.id())),
+            action));
+  }
+
+  void record(Catalog catalog, Deadline deadline) {
+    if (!steps.isEmpty()) {
+      catalog.update(deadline, this::take).forEach(step -> LOG.info("{}", step.description()));
+    }
+  }
+
+  private List<Step> take(Catalog.Update update) {
+    List<Step> taken = steps.stream().filter(step -> step.holds().test(update)).toList();
+    taken.forEach(step -> step.action().accept(update));
+    return taken;
+  }
+}

@@ -1,0 +1,234 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.control.Checks.assertRefused;
+import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.entities;
+import static org.branchgraph.sim.control.Checks.node;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.RetireRequest;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+class StewardTest {
+  /** Creates entities on a branch, one a commit, until it is stopped. */
+  private static final class Writer {
+    private final SimBranch branch;
+    private final List<String> acknowledged = new ArrayList<>();
+    private final List<Promise<Done>> fibers = new ArrayList<>();
+    private int next;
+    private boolean stopped;
+
+    Writer(SimCluster cluster, SimBranch branch, int count, long pauseMillis) {
+      this.branch = branch;
+      for (int i = 0; i < count; i++) {
+        SimBranch own = cluster.client().branch(branch);
+        fibers.add(cluster.world().start(() -> write(cluster.world(), own, pauseMillis)));
+      }
+    }
+
+    private void write(World world, SimBranch own, long pauseMillis) {
+      while (!stopped) {
+        String id = "w" + next++;
+        if (ClientError.codeOf(() -> own.write(tx -> tx.create(id, "T", Map.of()))) == null) {
+          acknowledged.add(id);
+        }
+        world.sleep(pauseMillis);
+      }
+    }
+
+    void stopAndCheck() {
+      stopped = true;
+      Promise.awaitAll(fibers);
+      Set<String> found =
+          branch.read(tx -> tx.scan()).stream().map(Entity::getId).collect(Collectors.toSet());
+      assertThat(acknowledged).isNotEmpty().allMatch(found::contains);
+    }
+  }
+
+  private static Writer trickle(SimCluster cluster) {
+    return new Writer(cluster, cluster.client().branch("main"), 2, 200);
+  }
+
+  private static void retire(SimCluster cluster, SimNode node) {
+    RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).build();
+    cluster.client().call(ClusterGrpc.getRetireNodeMethod(), request);
+  }
+
+  @Test
+  void aWipedNodeRejoinsTheSameClusterEvenIfItFoundedIt() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          String id = cluster.status().getClusterId();
+          Writer writer = trickle(cluster);
+
+          for (SimNode node : cluster.nodes()) {
+            node.crash();
+            node.wipe();
+            node.start();
+            awaitSettled(cluster, status -> node.isReady());
+          }
+
+          writer.stopAndCheck();
+          assertThat(cluster.status().getClusterId()).isEqualTo(id);
+        });
+  }
+
+  @Test
+  void aDeadNodesReplicasAreRebuiltAndItIsFilledAgainWhenItReturns() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(5));
+          Writer writer = trickle(cluster);
+          SimNode victim = world.pick(cluster.nodes());
+
+          victim.crash();
+          awaitSettled(cluster, status -> node(status, victim.name()).getReplicas() == 0);
+          victim.start();
+          awaitSettled(cluster, status -> node(status, victim.name()).getReplicas() >= 4);
+
+          writer.stopAndCheck();
+        });
+  }
+
+  @Test
+  void aClusterGrowsAndShrinksUntilNoFounderIsLeft() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          Writer writer = trickle(cluster);
+          assertRefused(ErrorCode.INVALID_ARGUMENT, () -> retire(cluster, cluster.node(0)));
+
+          IntStream.range(3, 12).forEach(unused -> cluster.addNode());
+          awaitSettled(
+              cluster,
+              status ->
+                  status.getNodesCount() == 12
+                      && status.getNodesList().stream()
+                          .allMatch(node -> node.getReplicas() >= 1 && node.getReplicas() <= 3));
+          List<SimNode> leaving = cluster.nodes().subList(0, 6);
+          leaving.forEach(node -> retire(cluster, node));
+          awaitSettled(
+              cluster,
+              status ->
+                  leaving.stream()
+                      .allMatch(
+                          each ->
+                              node(status, each.name()).getState() == NodeStatus.State.RETIRED));
+          leaving.forEach(SimNode::crash);
+
+          writer.stopAndCheck();
+          assertThat(cluster.status().getHealthy()).isTrue();
+          assertThat(entities(cluster.client().branch("main").fork("after"))).isPositive();
+        });
+  }
+
+  @Test
+  void aHotBranchSpreadsOnlyWhereThatHelps() {
+    Seeds.run(
+        2,
+        world -> {
+          int nodes = world.seed() % 2 == 0 ? 3 : 6;
+          SimCluster cluster =
+              SimCluster.start(
+                  world, SimSpec.of(nodes).withRules(rules -> rules.setSplitLoad(100)));
+          SimBranch hot = cluster.client().branch("main").fork("hot");
+          Writer writer = new Writer(cluster, hot, 8, 10);
+
+          world.sleep(45_000);
+
+          writer.stopAndCheck();
+          Set<String> leaders = new HashSet<>();
+          IntStream.range(0, 50)
+              .forEach(i -> leaders.add(cluster.shardOf(hot, "w" + i).getLeader()));
+          assertThat(leaders.size() > 1).isEqualTo(nodes > 3);
+        });
+  }
+
+  @Test
+  void aLargeBranchSplitsAndItsShardsGoWithIt() {
+    Seeds.run(
+        2,
+        world -> {
+          SimSpec spec = SimSpec.of(3).withRetention(5000);
+          SimCluster cluster =
+              SimCluster.start(world, spec.withRules(rules -> rules.setSplitBytes(20_000)));
+          SimBranch large = cluster.client().branch("main").fork("large");
+          large.write(
+              tx -> {
+                for (int i = 0; i < 800; i++) {
+                  tx.create("e" + i, "T", Map.of());
+                  tx.link("root", "contains", "e" + i);
+                }
+              });
+          world.sleep(2000);
+
+          ClusterStatus split = awaitSettled(cluster, status -> status.getShardsCount() >= 9);
+          assertThat(entities(large)).isEqualTo(801);
+          assertThat(split.getHealthy()).isTrue();
+        });
+  }
+
+  @Test
+  void splitsAndMovesSurviveFaults() {
+    Seeds.run(
+        12,
+        world -> {
+          SimSpec spec = SimSpec.of(5).withShards(2, 1);
+          SimCluster cluster =
+              SimCluster.start(world, spec.withRules(rules -> rules.setAbsentAfterMillis(4000)));
+          Writer writer = trickle(cluster);
+          Nemesis nemesis = Nemesis.start(cluster, Nemesis.someFaults(world), 1500);
+
+          for (int i = 0; i < 25; i++) {
+            ClientError.codeOf(() -> changeSomething(cluster));
+            world.sleep(1000);
+          }
+
+          nemesis.stop();
+          awaitSettled(cluster, status -> true);
+          writer.stopAndCheck();
+        });
+  }
+
+  private static void changeSomething(SimCluster cluster) {
+    World world = cluster.world();
+    ShardStatus shard = world.pick(cluster.status().getShardsList());
+    if (world.chance(0.4)) {
+      SplitRequest split = SplitRequest.newBuilder().setShard(shard.getId()).build();
+      cluster.client().callOnce(ClusterGrpc.getSplitShardMethod(), split);
+    } else {
+      MoveRequest.Builder move = MoveRequest.newBuilder().setShard(shard.getId());
+      move.setFrom(world.pick(shard.getReplicasList())).setTo(world.pick(cluster.nodes()).name());
+      cluster.client().callOnce(ClusterGrpc.getMoveReplicaMethod(), move.build());
+    }
+  }
+}
