@@ -38,7 +38,6 @@ public final class NodeProcess {
   private final ServerSettings settings;
   private final Lanes lanes;
   private final RocksStore store;
-  private final RaftReplication replication;
   private final Node node;
   private final GrpcServer clients;
 
@@ -72,7 +71,7 @@ public final class NodeProcess {
     Transport transport = new Transport(address.forPeers(), certificates);
     NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
     store = RocksStore.open(folder.store(), settings.storeBytes(), cores);
-    replication = new RaftReplication(folder.log(), transport, store, emergencies);
+    var replication = new RaftReplication(folder.log(), transport, store, emergencies);
     lanes = new Lanes(settings.lanes(), cores);
     Host host =
         new Host(
@@ -149,8 +148,7 @@ public final class NodeProcess {
       LOG.warn("Stopping without a full hand-over: {}", e.toString());
     }
     clients.close();
-    replication.close();
-    // Not needed for safety: it spares the next start from replaying the log.
+    // From here on a stop is a crash. The flush only spares the next start from replaying the log.
     store.flush();
     LOG.info("Stopped");
     // Otherwise the exit code would be the signal's, which supervisors take for a failure.
