@@ -55,7 +55,8 @@ public final class Nemesis {
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
   private boolean wiping;
-  private boolean stopped;
+  private boolean clockIsWild;
+private boolean stopped;
 
   private Nemesis(SimCluster cluster, Set<Fault> faults) {
     this.cluster = cluster;
@@ -181,9 +182,13 @@ public final class Nemesis {
     node.host().setStallChance(chance);
   }
 
-  private void jumpClock(SimNode node) {
+  /** One at a time: nothing can tell the time if most clocks are far off. */
+private void jumpClock(SimNode node) {
+if (clockIsWild || cluster.nodes().size() < 3) { return; }
+clockIsWild = true;
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
     forAWhile(() -> node.host().setClockError(error), () -> node.host().setClockError(0));
+clockIsWild = false;
   }
 
   private void lag(SimNode node) {

@@ -1,5 +1,6 @@
 package org.branchgraph.sim;
 
+import java.util.function.LongConsumer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,13 +19,17 @@ public final class Seeds {
   private Seeds() {}
 
   public static void run(int usualCount, Consumer<World> script) {
+ forEach(usualCount, seed -> World.run(seed, script));
+ }
+
+ public static void forEach(int usualCount, LongConsumer test) {
     Long first = Long.getLong("sim.seed");
     long from = first == null ? 1 : first;
     int count = Integer.getInteger("sim.seeds", first == null ? usualCount : 1);
     List<AssertionError> failures =
         LongStream.range(from, from + count)
             .parallel()
-            .mapToObj(seed -> failureOf(seed, script))
+            .mapToObj(seed -> failureOf(seed, test))
             .filter(Objects::nonNull)
             .toList();
     if (!failures.isEmpty()) {
@@ -32,9 +37,7 @@ public final class Seeds {
     }
   }
 
-  private static @Nullable AssertionError failureOf(long seed, Consumer<World> script) {
-    try {
-      World.run(seed, script);
+  private static @Nullable AssertionError failureOf(long seed, LongConsumer test) { try { test.accept(seed);
       return null;
     } catch (AssertionError failure) {
       return failure;

@@ -149,7 +149,9 @@ public final class SimTransaction implements Edits {
     return noteCommit(checked(reply).getCommitted().getStamp());
   }
 
-  /** The stamp of the commit that was sent, or 0 if it never will commit. */
+  public boolean commitWasSent() { return resolve.hasId(); }
+
+/** The stamp of the commit that was sent, or 0 if it never will commit. */
   public long resolve() {
     try {
       return client.persist(

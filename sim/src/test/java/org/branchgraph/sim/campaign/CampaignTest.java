@@ -1,0 +1,36 @@
+package org.branchgraph.sim.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.model.Shapes;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+class CampaignTest {
+  @Test
+  void promisesHoldWithoutFaults() {
+    Seeds.run(20, world -> new Campaign(world, Shapes.any(world)).play(Set.of(), 0));
+  }
+
+  @Test
+  void promisesHoldUnderFaults() {
+    Seeds.run(200, CampaignTest::underFaults);
+  }
+
+  @Test
+  void theSameSeedGivesTheSameTrace() {
+    Seeds.forEach(6, seed ->
+            assertThat(World.run(seed, CampaignTest::underFaults))
+                .as("the trace of seed %d", seed)
+                .isEqualTo(World.run(seed, CampaignTest::underFaults)));
+  }
+
+  private static void underFaults(World world) {
+    new Campaign(world, Shapes.any(world))
+        .play(Nemesis.someFaults(world), world.pick(List.of(700L, 2000L, 6000L)));
+  }
+}

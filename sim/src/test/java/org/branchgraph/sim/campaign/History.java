@@ -1,0 +1,168 @@
+package org.branchgraph.sim.campaign;
+
+import static java.util.Comparator.comparingLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.branchgraph.api.Edit;
+import org.branchgraph.sim.campaign.Recorded.Level;
+import org.branchgraph.sim.campaign.Recorded.Reading;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.model.Graph;
+
+/**
+ * All that clients did, and its judge. The commits of each branch are replayed on the model in the
+ * order of their stamps. That gives the branch's true state at every stamp, and every answer that
+ * any client got must agree with it.
+ */
+final class History {
+  static final long WEAK_LAG_MILLIS = 5000;
+
+  /** A fork of the present is asked for at some time; one of the past needs no freshness. */
+  record Fork(SimBranch branch, int parent, long askedMillis) {
+    long stamp() {
+      return branch.info().getForkedAt();
+    }
+  }
+
+  /** What a mirror showed, as of a stamp of its source, after a sync that began at some time. */
+  record Reflection(int source, long stamp, Graph graph, long syncBeganMillis) {}
+
+  final List<Recorded> transactions = new ArrayList<>();
+  final List<Fork> forks = new ArrayList<>();
+  final List<Reflection> reflections = new ArrayList<>();
+
+  private final Map<Integer, NavigableMap<Long, Graph>> states = new HashMap<>();
+  private final Map<Integer, List<Recorded>> commits = new HashMap<>();
+
+  /** Settles what is in doubt. Asking about any other commit must only repeat its outcome. */
+  void resolve(Predicate<Recorded> sample) {
+    for (Recorded tx : transactions) {
+      if (tx.inDoubt) {
+        tx.stamp = tx.resolve();
+      }
+      if (tx.commitSent && !tx.edits.isEmpty() && (tx.inDoubt || sample.test(tx))) {
+        assertThat(tx.resolve()).as("the outcome of %s", tx).isEqualTo(tx.stamp);
+      }
+    }
+  }
+
+  void judge(int main, Graph first, Predicate<Recorded> ranConnected, Predicate<Recorded> ranCalm) {
+    replay(main, 0, first);
+    for (Fork fork : forks) {
+      requireFresh(fork, fork.parent(), fork.stamp(), acknowledgedBefore(fork.askedMillis()));
+      replay(fork.branch().id(), fork.stamp(), stateAt(fork.parent(), fork.stamp()));
+    }
+    for (Recorded tx : transactions) {
+      checkSnapshot(tx);
+      checkFreshness(tx, ranConnected.test(tx), ranCalm.test(tx));
+      checkOrderOfOwnCommits(tx);
+    }
+    for (Reflection seen : reflections) {
+      requireFresh("a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
+      assertThat(seen.graph()).as("a mirror").isEqualTo(stateAt(seen.source(), seen.stamp()));
+    }
+  }
+
+  /** Before its fork point, a branch reads as it does there. */
+  private Graph stateAt(int branch, long stamp) {
+    return states.get(branch).floorEntry(stamp).getValue();
+  }
+
+  private void replay(int branch, long forkedAt, Graph inherited) {
+    List<Recorded> ordered =
+        transactions.stream()
+            .filter(tx -> tx.branch.id() == branch && tx.wrote())
+            .sorted(comparingLong(tx -> tx.stamp))
+            .toList();
+    commits.put(branch, ordered);
+    NavigableMap<Long, Graph> line = new TreeMap<>(Map.of(0L, inherited));
+    states.put(branch, line);
+    for (Recorded tx : ordered) {
+      assertThat(tx.stamp).as("the stamp of %s", tx).isGreaterThan(Math.max(forkedAt, line.lastKey()));
+      line.put(tx.stamp, replay(tx, line.lastEntry().getValue().copy()));
+    }
+  }
+
+  /** Serializability: at its stamp, a strong transaction would read what it did read. */
+  private static Graph replay(Recorded tx, Graph graph) {
+    for (int done = 0; done <= tx.edits.size(); done++) {
+      for (Reading reading : tx.readings) {
+        if (tx.level == Level.STRONG && reading.editsBefore() == done) {
+          requireAnswer(tx, reading, graph, "its commit");
+        }
+      }
+      if (done < tx.edits.size()) {
+        Edit edit = tx.edits.get(done);
+        assertThat(graph.apply(edit)).as("%s committed %s", tx, edit).isNull();
+      }
+    }
+    return graph;
+  }
+
+  /** Atomic visibility and fork exactness: committed or not, it read one true snapshot. */
+  private void checkSnapshot(Recorded tx) {
+    for (Reading reading : tx.readings) {
+      if (reading.editsBefore() == 0) {
+        requireAnswer(tx, reading, stateAt(tx.branch.id(), tx.snapshot), "its snapshot");
+      }
+    }
+  }
+
+  private void checkFreshness(Recorded tx, boolean connected, boolean calm) {
+    if (tx.snapshot == 0 || tx.level == Level.PAST) {
+      return;
+    }
+    int branch = tx.branch.id();
+    if (tx.level == Level.STRONG && tx.stamp != 0) {
+      long serializedAt = tx.wrote() ? tx.stamp : tx.snapshot;
+      requireFresh(tx, branch, serializedAt, acknowledgedBefore(tx.beganMillis));
+    }
+    if (connected) {
+      requireFresh(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
+    }
+    if (calm) {
+      requireFresh(tx, branch, tx.snapshot, earlierOwn(tx));
+    }
+  }
+
+  private void checkOrderOfOwnCommits(Recorded tx) {
+    if (tx.wrote()) {
+      requireFresh(tx, tx.branch.id(), tx.stamp, earlierOwn(tx));
+    }
+  }
+
+  /** The stamp must hold those commits, or at least show the same graph as if it did. */
+  private void requireFresh(Object who, int branch, long stamp, Predicate<Recorded> due) {
+    for (Recorded commit : commits.get(branch).reversed()) {
+      if (commit.stamp <= stamp) {
+        return;
+      }
+      if (due.test(commit) && !stateAt(branch, commit.stamp).equals(stateAt(branch, stamp))) {
+        throw new AssertionError(
+            "%s at %d misses %s, acknowledged at %d ms"
+                .formatted(who, stamp, commit, commit.acknowledgedMillis));
+      }
+    }
+  }
+
+  private static Predicate<Recorded> acknowledgedBefore(long millis) {
+    return commit -> commit.acknowledgedMillis < millis;
+  }
+
+  private static Predicate<Recorded> earlierOwn(Recorded tx) {
+    return acknowledgedBefore(tx.beganMillis).and(commit -> commit.user == tx.user);
+  }
+
+  private static void requireAnswer(Recorded tx, Reading reading, Graph graph, String when) {
+    assertThat(reading.answer())
+        .as("%s in %s, as of %s", reading.query().name(), tx, when)
+        .isEqualTo(reading.query().expect().apply(graph));
+  }
+}

@@ -1,0 +1,99 @@
+package org.branchgraph.sim.campaign;
+
+import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.Edit;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Query;
+import org.branchgraph.sim.world.World;
+
+/** A transaction that remembers what it sent and what it got. */
+final class Recorded implements Edits {
+  enum Level {
+    STRONG,
+    WEAK,
+    PAST
+  }
+
+  /** An answer, given after so many of the transaction's own edits. */
+  record Reading(Query<?> query, Object answer, int editsBefore) {}
+
+  final int user;
+  final SimBranch branch;
+  final Level level;
+  final long beganMillis;
+  final List<Edit> edits = new ArrayList<>();
+  final List<Reading> readings = new ArrayList<>();
+
+  /** The last one that a read was answered at. */
+  long snapshot;
+
+  /** 0 unless it is known to have committed. */
+  long stamp;
+
+  long acknowledgedMillis = Long.MAX_VALUE;
+  long answeredMillis;
+boolean commitSent;
+  boolean inDoubt;
+
+  private final World world;
+  private final SimTransaction tx;
+
+  Recorded(World world, int user, SimBranch branch, Level level, SimTransaction tx) {
+    this.world = world;
+    this.user = user;
+    this.branch = branch;
+    this.level = level;
+    this.tx = tx;
+    beganMillis = world.millis();
+  }
+
+  @Override
+  public void edit(Edit edit) {
+    edits.add(edit);
+    tx.edit(edit);
+  }
+
+  <T> T read(Query<T> query) {
+    T answer = query.ask().apply(tx);
+    readings.add(new Reading(query, answer, edits.size()));
+    snapshot = tx.snapshot();
+answeredMillis = world.millis();
+    return answer;
+  }
+
+  long number(String id, String prop) {
+    return read(Query.get(id)).orElseThrow(() -> new AssertionError(id + " is gone")).number(prop);
+  }
+
+  void commit() {
+    try {
+      stamp = tx.commit();
+      acknowledgedMillis = world.millis();
+    } catch (ClientError error) {
+      inDoubt = error.code() == OUTCOME_UNKNOWN;
+      throw error;
+    } finally {
+      commitSent = tx.commitWasSent();
+    }
+  }
+
+  long resolve() {
+    return tx.resolve();
+  }
+
+  boolean wrote() {
+    return stamp != 0 && !edits.isEmpty();
+  }
+
+  @Override
+  public String toString() {
+    return "user %d's %s transaction on %s (began %d ms, snapshot %d, stamp %d)"
+        .formatted(user, level, branch, beganMillis, snapshot, stamp);
+  }
+}
