@@ -189,7 +189,7 @@ public final class SimTransaction implements Edits {
   private @Nullable Reply exchange(Connection via, Request.Builder request) {
     if (connection == null) {
       connection = via;
-      request.setBegin(begin.setOwnLast(client.lastCommit(begin.getBranch())));
+      request.setBegin(begin.setOwnLast(Math.max(begin.getOwnLast(), client.lastCommit(begin.getBranch()))));
     }
     request.setTransaction(number).addAllEdits(unsent);
     unsent.clear();

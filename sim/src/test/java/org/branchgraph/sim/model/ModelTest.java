@@ -79,7 +79,8 @@ class ModelTest {
         }
       }
       for (Line line : lines) {
-        assertThat(line.branch().read(Query::readThoroughly)).isEqualTo(line.latest());
+        Graph stored = line.branch().read(Query::readThoroughly);
+assertThat(stored).isEqualTo(line.latest());
       }
       assertThat(client.branches().stream().map(BranchInfo::getName))
           .containsExactlyInAnyOrderElementsOf(lines.stream().map(l -> l.branch().name()).toList());

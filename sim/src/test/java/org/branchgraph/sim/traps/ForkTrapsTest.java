@@ -1,0 +1,73 @@
+package org.branchgraph.sim.traps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.sim.client.SimBranch;
+import org.junit.jupiter.api.Test;
+
+/** Executions in which a careless fork would not be exact. */
+class ForkTrapsTest {
+  @Test
+  void aBranchStampsAboveItsForkPoint() {
+    Stage.play(
+        stage -> {
+          runAhead(stage, stage.left);
+          SimBranch fork = stage.main.fork("fork");
+          var tx = stage.via(2, fork).weak();
+          tx.set(stage.left, Map.of("level", 2));
+          long forkedAt = fork.info().getForkedAt();
+
+          assertThat(tx.commit()).isGreaterThan(forkedAt);
+          assertThat(fork.at(forkedAt).number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void everyShardOfTheParentPromisesTheForkPoint() {
+    Stage.play(
+        stage -> {
+          runAhead(stage, stage.left);
+          SimBranch fork = stage.main.fork("fork");
+          var tx = stage.via(1).weak();
+          tx.set(stage.right, Map.of("level", 7));
+
+          assertThat(tx.commit()).isGreaterThan(fork.info().getForkedAt());
+          assertThat(fork.strong().number(stage.right, "level")).isZero();
+          assertThat(fork.strong().number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void aLaggingReplicaDoesNotServeWhatAForkInherits() {
+    Stage.play(
+        stage -> {
+          stage.cluster.replication().hold(stage.leftShard, stage.node(2).address());
+          stage.main.write(tx -> tx.set(stage.left, Map.of("level", 1)));
+          SimBranch fork = stage.main.fork("fork");
+
+          assertThat(stage.via(2, fork).weak().number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void aDeposedLeaderDoesNotSetTheForkPoint() {
+    Stage.play(
+        stage -> {
+          stage.cluster.replication().hold(stage.leftShard, stage.node(0).address());
+          SimBranch viaOldLeader = stage.via(0);
+          viaOldLeader.strong().get(stage.left);
+          stage.lead(stage.leftShard, 1);
+          stage.via(1).write(tx -> tx.set(stage.left, Map.of("level", 1)));
+
+          assertThat(viaOldLeader.fork("fork").strong().number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  /** Sets the level to 1, in a commit that puts its shard's stamps seconds ahead of the others'. */
+  private static void runAhead(Stage stage, String id) {
+    long ahead = stage.cluster.status().getNow() + 3 * Stamps.SECOND;
+    assertThat(stage.commitAbove(ahead, id, 1)).isGreaterThan(ahead);
+  }
+}

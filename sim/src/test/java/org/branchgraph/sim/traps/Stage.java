@@ -1,0 +1,145 @@
+package org.branchgraph.sim.traps;
+
+import org.branchgraph.api.Begin;
+import org.branchgraph.sim.client.SimTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork.Tap;
+import org.branchgraph.sim.world.World;
+
+/**
+ * Three nodes, on which races can be staged. {@code main} has two shards: the left one, led by node
+ * 0, holds the entity {@link #left}; the right one, led by node 1, holds {@link #right}. Node 2
+ * leads the rest, so that its calls to either cross the network.
+ */
+final class Stage {
+  private static final int SEEDS = 12;
+  private static final long SETTLING_MILLIS = 3000;
+
+  final World world;
+  final SimCluster cluster;
+  final SimBranch main;
+  final int leftShard;
+  final int rightShard;
+  final String left;
+  final String right;
+
+  private Stage(World world) {
+    this.world = world;
+    cluster = SimCluster.start(world, SimSpec.of(3).withShards(2, 1).withRules(rules -> rules.setBalance(false)));
+    main = cluster.client().branch("main");
+    left = idIn(0);
+    right = idIn(1);
+    leftShard = cluster.shardOf(main, left).getId();
+    rightShard = cluster.shardOf(main, right).getId();
+    main.write(
+        tx -> {
+          for (String id : List.of(left, right)) {
+            tx.create(id, "Gauge", Map.of("level", 0));
+          }
+        });
+    for (ShardStatus shard : cluster.status().getShardsList()) {
+      lead(shard.getId(), shard.getId() == leftShard ? 0 : shard.getId() == rightShard ? 1 : 2);
+    }
+    world.sleep(SETTLING_MILLIS);
+  }
+
+  static void play(Consumer<Stage> scene) {
+    Seeds.run(SEEDS, world -> scene.accept(new Stage(world)));
+  }
+
+  SimNode node(int index) {
+    return cluster.node(index);
+  }
+
+  /** {@code main}, for a new client of that node alone. */
+  SimBranch via(int node) {
+    return via(node, main);
+  }
+
+  SimBranch via(int node, SimBranch branch) {
+    return cluster.client(node(node)).branch(branch);
+  }
+
+  long level(String id) {
+    return main.read(tx -> tx.number(id, "level"));
+  }
+
+  /** The old leader is not told, and finds out only if it can be reached. */
+  void lead(int shard, int node) {
+    String address = node(node).address();
+    world.await(
+        "node " + node + " to lead",
+        10_000,
+        () -> {
+          cluster.replication().usurp(shard, address);
+          return address.equals(cluster.replication().leaderOf(shard));
+        });
+  }
+
+  /** Holds back a node's calls of one kind to one shard, and returns what ends that. */
+  Runnable delay(int node, Method<?, ?> method, int shard, long millis) {
+    String sender = node(node).address();
+    return world
+        .network()
+        .tap(
+            (from, to, frame) ->
+                from.equals(sender) && Frames.calls(frame, method) && Frames.slot(frame) == shard ? millis : 0);
+  }
+
+  Runnable drop(int node, Method<?, ?> method, int shard) {
+    return delay(node, method, shard, Tap.DROP);
+  }
+
+  /** Sets a level in a commit above the stamp, which takes the entity's shard there too. */
+  long commitAbove(long stamp, String id, long level) {
+    SimTransaction tx = via(2).begin(Begin.newBuilder().setOwnLast(stamp));
+    tx.set(id, Map.of("level", level));
+    return tx.commit();
+  }
+
+  /** Starts a commit beside the script. Its result is the stamp, or 0 for any error. */
+  Promise<Long> attempt(LongSupplier commit) {
+    return world
+        .lane()
+        .spawn(
+            () -> {
+              List<Long> stamp = new ArrayList<>();
+              ClientError.codeOf(() -> stamp.add(commit.getAsLong()));
+              return stamp.isEmpty() ? 0 : stamp.getFirst();
+            });
+  }
+
+  /** Moves the entity to a new shard, by splitting its shard just below it. */
+  void splitOff(String id) {
+    int old = cluster.shardOf(main, id).getId();
+    SplitRequest split =
+        SplitRequest.newBuilder().setShard(old).setAt(Keys.position(main.id(), Keys.header(id))).build();
+    cluster.client().call(ClusterGrpc.getSplitShardMethod(), split);
+    world.await("the split", 20_000, () -> cluster.shardOf(main, id).getId() != old);
+  }
+
+  private static String idIn(int half) {
+    int suffix = 0;
+    while (Keys.hash(Keys.header("gauge/" + suffix)) >> 31 != half) {
+      suffix++;
+    }
+    return "gauge/" + suffix;
+  }
+}
