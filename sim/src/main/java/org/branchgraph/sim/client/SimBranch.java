@@ -1,5 +1,7 @@
 package org.branchgraph.sim.client;
 
+import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.api.CompareGrpc;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
@@ -87,6 +89,12 @@ public final class SimBranch {
     List<T> results = new ArrayList<>();
     write(tx -> results.add(body.apply(tx)));
     return results.getLast();
+  }
+
+  /** A stamp that holds every commit acknowledged before this call. */
+  public long latestStamp() {
+    SnapshotsRequest request = SnapshotsRequest.newBuilder().addBranches(name()).build();
+    return client.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshots(0).getSnapshot().getStamp();
   }
 
   public SimBranch fork(String name) {

@@ -73,7 +73,8 @@ public final class SimClient {
   }
 
   public void deleteBranch(String name) {
-    call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+    BranchName request = named(name).toBuilder().setRequestId(world.random().nextLong()).build();
+call(BranchesGrpc.getDeleteBranchMethod(), request);
   }
 
   /** Makes a unary call, again and again while the cluster is unavailable, up to the timeout. */

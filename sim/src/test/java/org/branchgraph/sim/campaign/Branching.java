@@ -12,9 +12,11 @@ final class Branching implements Workload {
 
   private final List<SimBranch> alive = new ArrayList<>();
   private final Set<Integer> doomed = new HashSet<>();
-  private int names;
+  private final long retentionMillis;
+private int names;
 
-  Branching(SimBranch main) {
+  Branching(SimBranch main, long retentionMillis) {
+this.retentionMillis = retentionMillis;
     alive.add(main);
   }
 
@@ -33,9 +35,14 @@ final class Branching implements Workload {
       SimBranch victim = alive.remove(user.world().random().nextInt(1, alive.size()));
       doomed.add(victim.id());
       user.client().deleteBranch(victim.name());
-      return;
+    } else if (user.world().chance(0.3)) {
+      user.withPastStamp(retentionMillis, stamp -> fork(user, stamp));
+    } else {
+      fork(user, 0);
     }
-    long at = user.world().chance(0.3) ? user.recentStamp() : 0;
+  }
+
+  private void fork(User user, long at) {
     long askedMillis = at == 0 ? user.world().millis() : 0;
     List<String> wanted = List.of("fork-" + names++, "fork-" + names++);
     for (SimBranch fork : user.branch().forkMany(wanted.subList(0, user.world().random().nextInt(1, 3)), at)) {

@@ -28,7 +28,9 @@ import org.branchgraph.sim.world.World;
 
 /** One run: users work through a time of faults and then of calm, and the record is judged. */
 final class Campaign {
-  private static final long STORM_MILLIS = 25_000;
+  static final long CLOCK_ERROR_MILLIS = 1000;
+
+private static final long STORM_MILLIS = 25_000;
   private static final long CALM_MILLIS = 3000;
   private static final int USERS = 6;
   private static final int COMMITS_IN_CALM_MIN = 10;
@@ -38,7 +40,8 @@ final class Campaign {
   private final World world;
   private final SimCluster cluster;
   private final History history = new History();
-  private final SimBranch main;
+  private final long retentionMillis;
+private final SimBranch main;
   private final Branching branching;
   private final List<Workload> workloads = new ArrayList<>();
   private List<Episode> episodes = List.of();
@@ -46,10 +49,12 @@ final class Campaign {
 
   Campaign(World world, SimSpec spec) {
     this.world = world;
+retentionMillis = spec.rules().getRetentionMillis();
     cluster = SimCluster.start(world, spec);
     main = cluster.client().branch("main");
-    branching = new Branching(main);
+    branching = new Branching(main, retentionMillis);
     workloads.addAll(List.of(new Ring(), new Reservoirs(), new Sluices(), new Churn()));
+if (retentionMillis < STORM_MILLIS) { workloads.add(new Garbage(retentionMillis)); }
   }
 
   void play(Set<Fault> faults, long meanGapMillis) {
@@ -87,6 +92,7 @@ final class Campaign {
       users.add(startUser(number, mix, 250));
     }
     users.add(startUser(USERS + 1, List.of(branching), 3000));
+users.add(startUser(USERS + 2, List.of(workloads.getLast()), 200));
     return users;
   }
 
@@ -109,28 +115,15 @@ final class Campaign {
     if (world.chance(0.03)) {
       world.lane().schedule(world.random().nextLong(8), user.client()::disconnect);
     }
-    try {
-      workload.step(user);
-    } catch (ClientError error) {
-      boolean excused =
-          switch (error.code()) {
-            case CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
-            case NOT_FOUND -> branching.mayBeDeleted(user.branch()) || workload == branching;
-            default -> false;
-          };
-      if (!excused) {
-        throw error;
-      }
-    }
+    user.tolerating(() -> workload.step(user));
   }
 
   private void audit(User user) {
-    long stamp = user.recentStamp();
-    audit(stamp != 0 && world.chance(0.3) ? user.at(stamp) : user.either());
+    if (world.chance(0.3)) { user.withPastStamp(retentionMillis, stamp -> audit(user.at(stamp))); } else { audit(user.either()); }
   }
 
   private void audit(Recorded tx) {
-    Graph snapshot = tx.read(Query.everything(id -> true));
+    Graph snapshot = tx.read(Query.everything(id -> !Garbage.owns(id)));
     workloads.forEach(workload -> workload.check(snapshot));
     tx.commit();
   }
@@ -151,7 +144,8 @@ final class Campaign {
     for (SimBranch branch : branching.alive()) {
       User user = user(0, cluster.client(), branch);
       audit(user.strong());
-      Query.readThoroughly(user.branch().at(user.branch().read(tx -> tx.snapshot())));
+      Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
+workloads.forEach(workload -> workload.finish(user));
     }
   }
 
@@ -172,6 +166,6 @@ final class Campaign {
   }
 
   private User user(int number, SimClient client, SimBranch branch) {
-    return new User(world, history, number, client, client.branch(branch));
+    return new User(world, history, number, client, client.branch(branch), branching::mayBeDeleted);
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.campaign;
 
+import org.branchgraph.sim.SimSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -30,7 +31,7 @@ class CampaignTest {
   }
 
   private static void underFaults(World world) {
-    new Campaign(world, Shapes.any(world))
-        .play(Nemesis.someFaults(world), world.pick(List.of(700L, 2000L, 6000L)));
+    SimSpec spec = Shapes.any(world);
+new Campaign(world, world.chance(0.6) ? spec.withRetention(world.pick(List.of(3000L, 8000L))) : spec).play(Nemesis.someFaults(world), world.pick(List.of(700L, 2000L, 6000L)));
   }
 }

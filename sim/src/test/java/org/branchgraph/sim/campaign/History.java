@@ -56,7 +56,7 @@ final class History {
   void judge(int main, Graph first, Predicate<Recorded> ranConnected, Predicate<Recorded> ranCalm) {
     replay(main, 0, first);
     for (Fork fork : forks) {
-      requireFresh(fork, fork.parent(), fork.stamp(), acknowledgedBefore(fork.askedMillis()));
+      requireHolds(fork, fork.parent(), fork.stamp(), acknowledgedBefore(fork.askedMillis()));
       replay(fork.branch().id(), fork.stamp(), stateAt(fork.parent(), fork.stamp()));
     }
     for (Recorded tx : transactions) {
@@ -65,7 +65,7 @@ final class History {
       checkOrderOfOwnCommits(tx);
     }
     for (Reflection seen : reflections) {
-      requireFresh("a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
+      requireHolds("a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
       assertThat(seen.graph()).as("a mirror").isEqualTo(stateAt(seen.source(), seen.stamp()));
     }
   }
@@ -116,35 +116,40 @@ final class History {
   }
 
   private void checkFreshness(Recorded tx, boolean connected, boolean calm) {
-    if (tx.snapshot == 0 || tx.level == Level.PAST) {
-      return;
-    }
-    int branch = tx.branch.id();
-    if (tx.level == Level.STRONG && tx.stamp != 0) {
-      long serializedAt = tx.wrote() ? tx.stamp : tx.snapshot;
-      requireFresh(tx, branch, serializedAt, acknowledgedBefore(tx.beganMillis));
-    }
-    if (connected) {
-      requireFresh(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
-    }
-    if (calm) {
-      requireFresh(tx, branch, tx.snapshot, earlierOwn(tx));
+    if (tx.level == Level.STRONG) {
+      requireSees(tx, acknowledgedBefore(tx.beganMillis));
+    } else if (tx.level == Level.WEAK && connected) {
+      requireSees(tx, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
+      requireSees(tx, earlierOwn(tx).and(unused -> calm));
     }
   }
 
   private void checkOrderOfOwnCommits(Recorded tx) {
     if (tx.wrote()) {
-      requireFresh(tx, tx.branch.id(), tx.stamp, earlierOwn(tx));
+      requireHolds(tx, tx.branch.id(), tx.stamp, earlierOwn(tx));
     }
   }
 
-  /** The stamp must hold those commits, or at least show the same graph as if it did. */
-  private void requireFresh(Object who, int branch, long stamp, Predicate<Recorded> due) {
+  /** None of those commits may lie above the snapshot and change what the transaction read. */
+  private void requireSees(Recorded tx, Predicate<Recorded> due) {
+    requireHolds(tx, tx.branch.id(), tx.snapshot, due.and(commit -> changesAnswer(commit, tx)));
+  }
+
+  private boolean changesAnswer(Recorded commit, Recorded reader) {
+    Graph before = stateAt(commit.branch.id(), commit.stamp - 1);
+    Graph after = stateAt(commit.branch.id(), commit.stamp);
+    return reader.readings.stream()
+        .filter(reading -> reading.editsBefore() == 0)
+        .map(reading -> reading.query().expect())
+        .anyMatch(answer -> !answer.apply(before).equals(answer.apply(after)));
+  }
+
+  private void requireHolds(Object who, int branch, long stamp, Predicate<Recorded> due) {
     for (Recorded commit : commits.get(branch).reversed()) {
       if (commit.stamp <= stamp) {
         return;
       }
-      if (due.test(commit) && !stateAt(branch, commit.stamp).equals(stateAt(branch, stamp))) {
+      if (due.test(commit)) {
         throw new AssertionError(
             "%s at %d misses %s, acknowledged at %d ms"
                 .formatted(who, stamp, commit, commit.acknowledgedMillis));

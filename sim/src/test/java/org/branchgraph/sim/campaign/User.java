@@ -1,5 +1,9 @@
 package org.branchgraph.sim.campaign;
 
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.api.Begin;
 import org.branchgraph.sim.campaign.Recorded.Level;
 import org.branchgraph.sim.client.SimBranch;
@@ -8,7 +12,7 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 
 /** One client of a campaign, about to do one piece of work on one branch. */
-record User(World world, History history, int number, SimClient client, SimBranch branch) {
+record User(World world, History history, int number, SimClient client, SimBranch branch, Predicate<SimBranch> mayBeDeleted) {
   /** Now and then it claims to be a retry, which makes it queue for what it reads. */
   Recorded strong() {
     int retries = world.chance(0.2) ? 1 + world.random().nextInt(3) : 0;
@@ -34,14 +38,42 @@ record User(World world, History history, int number, SimClient client, SimBranc
     }
   }
 
-  /** The stamp of one of the branch's latest commits, or 0 if it has none. */
-  long recentStamp() {
-    return history.transactions.reversed().stream()
-        .filter(tx -> tx.branch.id() == branch.id() && tx.wrote())
-        .skip(world.random().nextInt(5))
-        .mapToLong(tx -> tx.stamp)
-        .findFirst()
-        .orElse(0);
+  /** Does the work, which may end with an error that a fault or another user can cause. */
+  void tolerating(Runnable work) {
+    try {
+      work.run();
+    } catch (ClientError error) {
+      boolean excused =
+          switch (error.code()) {
+            case CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
+            case NOT_FOUND, EXPIRED -> mayBeDeleted.test(branch);
+            default -> false;
+          };
+      if (!excused) {
+        throw error;
+      }
+    }
+  }
+
+  /** Works with the stamp of one of the branch's latest commits, which may be past retention. */
+  void withPastStamp(long retentionMillis, LongConsumer work) {
+    Recorded commit =
+        history.transactions.reversed().stream()
+            .filter(tx -> tx.branch.id() == branch.id() && tx.wrote())
+            .skip(world.random().nextInt(world.chance(0.5) ? 5 : 100))
+            .findFirst()
+            .orElse(null);
+    if (commit == null) {
+      return;
+    }
+    try {
+      work.accept(commit.stamp);
+    } catch (ClientError error) {
+      boolean old = world.millis() - commit.beganMillis > retentionMillis - Campaign.CLOCK_ERROR_MILLIS;
+      if (error.code() != ErrorCode.EXPIRED || !old) {
+        throw error;
+      }
+    }
   }
 
   private Recorded record(Level level, SimTransaction tx) {

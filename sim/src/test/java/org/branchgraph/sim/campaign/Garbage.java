@@ -1,0 +1,149 @@
+package org.branchgraph.sim.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.api.ErrorCode.NOT_FOUND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Query;
+import org.branchgraph.sim.world.World;
+
+/**
+ * Makes cycles that nothing reaches, and revives some about when the collector comes for them: by
+ * linking them blindly, or by reading them, waiting, and then linking them. The collector's commits
+ * are in no client's history, so these entities are kept out of it, and judged here.
+ */
+final class Garbage implements Workload {
+  private static final String KEEPER = "garbage";
+  
+
+  private record Cycle(String name, int size, int branch, long askedMillis) {
+    List<String> ids() {
+      return IntStream.range(0, size).mapToObj(i -> name + i).toList();
+    }
+  }
+
+  private record Revival(Cycle cycle, int branch) {}
+
+  private final long retentionMillis;
+  private final List<Cycle> cycles = new ArrayList<>();
+  private final List<Revival> revivals = new ArrayList<>();
+  private int names;
+
+  Garbage(long retentionMillis) {
+    this.retentionMillis = retentionMillis;
+  }
+
+  /** All but the keeper, from which revived cycles hang, and which the history knows of. */
+  static boolean owns(String id) {
+    return id.startsWith(KEEPER + "/");
+  }
+
+  @Override
+  public void setUp(Edits tx) {
+    tx.create(KEEPER, "Keeper", Map.of());
+    tx.link("root", "holds", KEEPER);
+  }
+
+  @Override
+  public void step(User user) {
+    World world = user.world();
+    List<Cycle> ripe =
+        cycles.stream().filter(cycle -> world.millis() - cycle.askedMillis() > retentionMillis * 0.7).toList();
+    if (ripe.isEmpty() || world.chance(0.3)) {
+      make(user);
+      return;
+    }
+    Cycle cycle = world.pick(ripe.subList(Math.max(0, ripe.size() - 25), ripe.size()));
+    switch (world.random().nextInt(6)) {
+      case 0 -> linkBlindly(user, cycle);
+      case 1 -> checkWholeOrGone(user);
+      default -> world.start(() -> user.tolerating(() -> holdThenLink(user, cycle)));
+    }
+  }
+
+  @Override
+  public void finish(User user) {
+    Graph graph = checkWholeOrGone(user);
+    for (Revival revival : revivals) {
+      if (revival.branch() == user.branch().id()) {
+        assertThat(graph.live()).as("a revived cycle").containsAll(revival.cycle().ids());
+      }
+    }
+  }
+
+  private void make(User user) {
+    World world = user.world();
+    String name = "%s/%d/".formatted(KEEPER, names++);
+    Cycle cycle = new Cycle(name, 1 + world.random().nextInt(4), user.branch().id(), world.millis());
+    SimTransaction tx = user.branch().weak();
+    List<String> ids = cycle.ids();
+    ids.forEach(id -> tx.create(id, "Garbage", Map.of()));
+    for (int i = 0; i < ids.size(); i++) {
+      tx.link(ids.get(i), "next", ids.get((i + 1) % ids.size()));
+    }
+    tx.commit();
+    cycles.add(cycle);
+  }
+
+  private void linkBlindly(User user, Cycle cycle) {
+    SimTransaction tx = user.branch().weak();
+    tx.link(KEEPER, "keeps", user.world().pick(cycle.ids()));
+    try {
+      tx.commit();
+      revivals.add(new Revival(cycle, user.branch().id()));
+    } catch (ClientError error) {
+      if (error.code() != NOT_FOUND) {
+        throw error;
+      }
+    }
+  }
+
+  /** What an open transaction has read is held, with all that it links to. */
+  private void holdThenLink(User user, Cycle cycle) {
+    World world = user.world();
+    SimTransaction tx = world.chance(0.5) ? user.branch().strong() : user.branch().weak();
+    String read = world.pick(cycle.ids());
+    if (!sees(world, tx, read)) {
+      tx.rollback();
+      return;
+    }
+    world.sleep(world.random().nextLong(2 * retentionMillis));
+    if (world.chance(0.5)) {
+      assertThat(tx.traverse(read)).as("the rest of a held cycle").hasSize(cycle.size() - 1);
+    }
+    tx.link(KEEPER, "keeps", world.pick(cycle.ids()));
+    tx.commit();
+    revivals.add(new Revival(cycle, user.branch().id()));
+  }
+
+  private static boolean sees(World world, SimTransaction tx, String id) {
+    return switch (world.random().nextInt(3)) {
+      case 0 -> tx.get(id) != null;
+      case 1 -> !tx.linksFrom(id).isEmpty();
+      default -> !tx.linksTo(id).isEmpty();
+    };
+  }
+
+  /** Reads the past, which rescues nothing. */
+  private Graph checkWholeOrGone(User user) {
+    List<Cycle> made = List.copyOf(cycles);
+    long stamp = user.branch().latestStamp();
+    long afterMillis = user.world().millis();
+    Graph graph = Query.everything(id -> true).ask().apply(user.branch().at(stamp));
+    assertThat(graph.dangling()).as("dangling links").isEmpty();
+    for (Cycle cycle : made) {
+      int left = (int) cycle.ids().stream().filter(graph.entities()::containsKey).count();
+      boolean young = afterMillis - cycle.askedMillis() < retentionMillis - Campaign.CLOCK_ERROR_MILLIS;
+      boolean needed = young && cycle.branch() == user.branch().id();
+      assertThat(left).as("what is left of %s", cycle).isIn(cycle.size(), needed ? cycle.size() : 0);
+    }
+    return graph;
+  }
+}
