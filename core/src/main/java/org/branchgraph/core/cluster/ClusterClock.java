@@ -13,6 +13,7 @@ public final class ClusterClock implements Clock {
   private final long startMicros;
   private final long startNanos;
   private volatile long offset;
+private volatile boolean agreed;
 
   public ClusterClock(Lane lane, long wallMicros) {
     this.lane = lane;
@@ -23,6 +24,15 @@ public final class ClusterClock implements Clock {
   @Override
   public long now() {
     return own() + offset;
+  }
+
+  @Override
+  public boolean isAgreed() {
+    return agreed;
+  }
+
+  void markAgreed() {
+    agreed = true;
   }
 
   long own() {

@@ -119,7 +119,8 @@ final class TimeKeeper {
 
   private void set(long offset) {
     clock.setOffset(offset);
-    settled.complete(DONE);
+    clock.markAgreed();
+settled.complete(DONE);
   }
 
   /** Leaps only forward, and only as far as every clock agrees. */

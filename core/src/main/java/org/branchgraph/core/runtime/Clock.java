@@ -4,4 +4,9 @@ package org.branchgraph.core.runtime;
 @FunctionalInterface
 public interface Clock {
   long now();
+
+  /** False while a node that has restarted has heard no other clock, and may be far behind. */
+  default boolean isAgreed() {
+    return true;
+  }
 }

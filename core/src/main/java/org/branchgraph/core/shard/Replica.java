@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.runtime.Stamps;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard. It lives on one lane. */
 public final class Replica implements StateMachine {
+ private static final long REPLAY_MILLIS = 4000;
+
+
   final Lane lane;
   final Store store;
   final Locks locks = new Locks();
@@ -48,7 +52,8 @@ public final class Replica implements StateMachine {
   private @Nullable ReplicatedLog log;
   private @Nullable Leader leader;
   private @Nullable String leadingNode;
-  private int restores;
+  private final long openedNanos;
+private int restores;
 
   Replica(int id, Lane lane, Store store, Clock clock, Replicas.Listener listener) {
     this.id = id;
@@ -56,6 +61,7 @@ public final class Replica implements StateMachine {
     this.store = store;
     this.clock = clock;
     this.listener = listener;
+openedNanos = lane.nanos();
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
@@ -236,6 +242,15 @@ public final class Replica implements StateMachine {
   public void restored() {
     restores++;
     state.load();
+  }
+
+  /**
+   * A crash takes the store back to its last flush. Until the log has had time to bring it forward,
+   * weak reads must wait for it rather than drop back that far.
+   */
+  boolean isReplaying() {
+    return lane.nanos() - openedNanos < REPLAY_MILLIS * 1_000_000
+        && (!clock.isAgreed() || state.progress().getClosed() < clock.now() - REPLAY_MILLIS * Stamps.MILLISECOND);
   }
 
   @Nullable Leader leader() {

@@ -76,8 +76,11 @@ public final class Replicas {
 
   private ReplicaStatus status(int shard, int layer) {
     Replica replica = get(shard);
-    ReplicaStatus status = replica.status(layer);
-    return replica.isLeader() ? status.toBuilder().setLeader(rpc.self()).build() : status;
+    ReplicaStatus.Builder status = replica.status(layer).toBuilder();
+    if (replica.isReplaying()) {
+      status.clearSafe();
+    }
+    return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
   }
 
   /** Loads whatever the store has of the shard, and starts its log. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
@@ -106,6 +107,9 @@ public final class Views {
   }
 
   public void requirePast(long stamp) {
+    if (stamp > clock.now() + FUTURE_MAX && !clock.isAgreed()) {
+      throw UNAVAILABLE.because("this node has just started, and does not know the time yet");
+    }
     if (stamp <= 0 || stamp > clock.now() + FUTURE_MAX) {
       throw INVALID_ARGUMENT.because(
           stamp
