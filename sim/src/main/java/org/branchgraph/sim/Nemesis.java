@@ -56,7 +56,7 @@ public final class Nemesis {
   private final Set<SimNode> occupied = new HashSet<>();
   private boolean wiping;
   private boolean clockIsWild;
-private boolean stopped;
+  private boolean stopped;
 
   private Nemesis(SimCluster cluster, Set<Fault> faults) {
     this.cluster = cluster;
@@ -183,12 +183,18 @@ private boolean stopped;
   }
 
   /** One at a time: nothing can tell the time if most clocks are far off. */
-private void jumpClock(SimNode node) {
-if (clockIsWild || cluster.nodes().size() < 3) { return; }
-clockIsWild = true;
+  private void jumpClock(SimNode node) {
+    if (clockIsWild || cluster.nodes().size() < 3) {
+      return;
+    }
+    clockIsWild = true;
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
-    forAWhile(() -> node.host().setClockError(error), () -> node.host().setClockError(0));
-clockIsWild = false;
+    node.host().setClockError(error);
+    if (world.chance(0.5)) {
+      alone(node, () -> forAWhile(node::crash, node::start));
+    }
+    forAWhile(() -> {}, () -> node.host().setClockError(0));
+    clockIsWild = false;
   }
 
   private void lag(SimNode node) {

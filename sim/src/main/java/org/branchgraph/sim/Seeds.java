@@ -1,9 +1,9 @@
 package org.branchgraph.sim;
 
-import java.util.function.LongConsumer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +19,10 @@ public final class Seeds {
   private Seeds() {}
 
   public static void run(int usualCount, Consumer<World> script) {
- forEach(usualCount, seed -> World.run(seed, script));
- }
+    forEach(usualCount, seed -> World.run(seed, script));
+  }
 
- public static void forEach(int usualCount, LongConsumer test) {
+  public static void forEach(int usualCount, LongConsumer test) {
     Long first = Long.getLong("sim.seed");
     long from = first == null ? 1 : first;
     int count = Integer.getInteger("sim.seeds", first == null ? usualCount : 1);
@@ -37,7 +37,9 @@ public final class Seeds {
     }
   }
 
-  private static @Nullable AssertionError failureOf(long seed, LongConsumer test) { try { test.accept(seed);
+  private static @Nullable AssertionError failureOf(long seed, LongConsumer test) {
+    try {
+      test.accept(seed);
       return null;
     } catch (AssertionError failure) {
       return failure;

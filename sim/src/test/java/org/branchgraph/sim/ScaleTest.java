@@ -23,7 +23,8 @@ class ScaleTest {
   /** Frames a second, sent and received together. */
   private record Traffic(double median, double busiest, double catalogLeader, long bytesBusiest) {}
 
-  private record Figures(int nodes, long healthyMillis, long forkMillis, Traffic idle, Traffic oneDown) {}
+  private record Figures(
+      int nodes, long healthyMillis, long forkMillis, Traffic idle, Traffic oneDown) {}
 
   @Test
   void backgroundTrafficOfANodeDoesNotGrowWithTheCluster() {
@@ -39,7 +40,8 @@ class ScaleTest {
 
   private static Figures measure(int nodes) {
     List<Figures> figures = new ArrayList<>();
-    World.run(1, world -> figures.add(measure(SimCluster.start(world, SimSpec.of(nodes).withLanes(2)))));
+    World.run(
+        1, world -> figures.add(measure(SimCluster.start(world, SimSpec.of(nodes).withLanes(2)))));
     return figures.getFirst();
   }
 
@@ -47,7 +49,8 @@ class ScaleTest {
     World world = cluster.world();
     int nodes = cluster.nodes().size();
     long healthyMillis = world.millis();
-    List<String> names = IntStream.range(0, nodes * BRANCHES_PER_NODE).mapToObj(i -> "s" + i).toList();
+    List<String> names =
+        IntStream.range(0, nodes * BRANCHES_PER_NODE).mapToObj(i -> "s" + i).toList();
     List<SimBranch> forks = cluster.client().branch("main").forkMany(names, 0);
     long forkMillis = world.millis() - healthyMillis;
     forks.stream().limit(20).forEach(fork -> fork.write(tx -> tx.set("root", Map.of("run", 1))));

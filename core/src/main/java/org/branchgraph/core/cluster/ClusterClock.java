@@ -13,7 +13,7 @@ public final class ClusterClock implements Clock {
   private final long startMicros;
   private final long startNanos;
   private volatile long offset;
-private volatile boolean agreed;
+  private volatile boolean agreed;
 
   public ClusterClock(Lane lane, long wallMicros) {
     this.lane = lane;

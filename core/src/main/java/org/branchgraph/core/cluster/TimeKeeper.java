@@ -120,7 +120,7 @@ final class TimeKeeper {
   private void set(long offset) {
     clock.setOffset(offset);
     clock.markAgreed();
-settled.complete(DONE);
+    settled.complete(DONE);
   }
 
   /** Leaps only forward, and only as far as every clock agrees. */

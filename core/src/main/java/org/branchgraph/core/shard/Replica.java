@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-import org.branchgraph.core.runtime.Stamps;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
@@ -35,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard. It lives on one lane. */
 public final class Replica implements StateMachine {
- private static final long REPLAY_MILLIS = 4000;
-
+  private static final long REPLAY_MILLIS = 4000;
 
   final Lane lane;
   final Store store;
@@ -53,7 +51,7 @@ public final class Replica implements StateMachine {
   private @Nullable Leader leader;
   private @Nullable String leadingNode;
   private final long openedNanos;
-private int restores;
+  private int restores;
 
   Replica(int id, Lane lane, Store store, Clock clock, Replicas.Listener listener) {
     this.id = id;
@@ -61,7 +59,7 @@ private int restores;
     this.store = store;
     this.clock = clock;
     this.listener = listener;
-openedNanos = lane.nanos();
+    openedNanos = lane.nanos();
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
@@ -250,7 +248,8 @@ openedNanos = lane.nanos();
    */
   boolean isReplaying() {
     return lane.nanos() - openedNanos < REPLAY_MILLIS * 1_000_000
-        && (!clock.isAgreed() || state.progress().getClosed() < clock.now() - REPLAY_MILLIS * Stamps.MILLISECOND);
+        && (!clock.isAgreed()
+            || state.progress().getClosed() < clock.now() - REPLAY_MILLIS * Stamps.MILLISECOND);
   }
 
   @Nullable Leader leader() {

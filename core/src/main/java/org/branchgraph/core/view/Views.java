@@ -1,9 +1,9 @@
 package org.branchgraph.core.view;
 
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;

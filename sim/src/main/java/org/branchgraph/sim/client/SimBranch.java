@@ -1,7 +1,5 @@
 package org.branchgraph.sim.client;
 
-import org.branchgraph.api.SnapshotsRequest;
-import org.branchgraph.api.CompareGrpc;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
@@ -13,7 +11,9 @@ import java.util.function.Function;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.sim.world.World;
 
 /** A client's handle on a branch. */
@@ -93,8 +93,13 @@ public final class SimBranch {
 
   /** A stamp that holds every commit acknowledged before this call. */
   public long latestStamp() {
+
     SnapshotsRequest request = SnapshotsRequest.newBuilder().addBranches(name()).build();
-    return client.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshots(0).getSnapshot().getStamp();
+    return client
+        .call(CompareGrpc.getSnapshotsMethod(), request)
+        .getSnapshots(0)
+        .getSnapshot()
+        .getStamp();
   }
 
   public SimBranch fork(String name) {

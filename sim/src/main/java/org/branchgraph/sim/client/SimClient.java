@@ -74,7 +74,7 @@ public final class SimClient {
 
   public void deleteBranch(String name) {
     BranchName request = named(name).toBuilder().setRequestId(world.random().nextLong()).build();
-call(BranchesGrpc.getDeleteBranchMethod(), request);
+    call(BranchesGrpc.getDeleteBranchMethod(), request);
   }
 
   /** Makes a unary call, again and again while the cluster is unavailable, up to the timeout. */

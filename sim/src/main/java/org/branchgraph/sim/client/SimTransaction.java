@@ -149,9 +149,11 @@ public final class SimTransaction implements Edits {
     return noteCommit(checked(reply).getCommitted().getStamp());
   }
 
-  public boolean commitWasSent() { return resolve.hasId(); }
+  public boolean commitWasSent() {
+    return resolve.hasId();
+  }
 
-/** The stamp of the commit that was sent, or 0 if it never will commit. */
+  /** The stamp of the commit that was sent, or 0 if it never will commit. */
   public long resolve() {
     try {
       return client.persist(
@@ -189,7 +191,8 @@ public final class SimTransaction implements Edits {
   private @Nullable Reply exchange(Connection via, Request.Builder request) {
     if (connection == null) {
       connection = via;
-      request.setBegin(begin.setOwnLast(Math.max(begin.getOwnLast(), client.lastCommit(begin.getBranch()))));
+      request.setBegin(
+          begin.setOwnLast(Math.max(begin.getOwnLast(), client.lastCommit(begin.getBranch()))));
     }
     request.setTransaction(number).addAllEdits(unsent);
     unsent.clear();

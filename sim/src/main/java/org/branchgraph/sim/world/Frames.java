@@ -15,7 +15,8 @@ public final class Frames {
   }
 
   public static boolean calls(byte[] frame, Method<?, ?> method) {
-    return isRequest(frame) && ByteBuffer.wrap(frame).getInt(METHOD_OFFSET) == method.name().hashCode();
+    return isRequest(frame)
+        && ByteBuffer.wrap(frame).getInt(METHOD_OFFSET) == method.name().hashCode();
   }
 
   /** For a call to a shard and for its answer, the shard's id. */

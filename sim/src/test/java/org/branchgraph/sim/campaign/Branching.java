@@ -12,11 +12,10 @@ final class Branching implements Workload {
 
   private final List<SimBranch> alive = new ArrayList<>();
   private final Set<Integer> doomed = new HashSet<>();
-  private final long retentionMillis;
-private int names;
 
-  Branching(SimBranch main, long retentionMillis) {
-this.retentionMillis = retentionMillis;
+  private int names;
+
+  Branching(SimBranch main) {
     alive.add(main);
   }
 
@@ -36,7 +35,7 @@ this.retentionMillis = retentionMillis;
       doomed.add(victim.id());
       user.client().deleteBranch(victim.name());
     } else if (user.world().chance(0.3)) {
-      user.withPastStamp(retentionMillis, stamp -> fork(user, stamp));
+      user.withPastStamp(stamp -> fork(user, stamp));
     } else {
       fork(user, 0);
     }
@@ -45,7 +44,8 @@ this.retentionMillis = retentionMillis;
   private void fork(User user, long at) {
     long askedMillis = at == 0 ? user.world().millis() : 0;
     List<String> wanted = List.of("fork-" + names++, "fork-" + names++);
-    for (SimBranch fork : user.branch().forkMany(wanted.subList(0, user.world().random().nextInt(1, 3)), at)) {
+    for (SimBranch fork :
+        user.branch().forkMany(wanted.subList(0, user.world().random().nextInt(1, 3)), at)) {
       user.history().forks.add(new History.Fork(fork, user.branch().id(), askedMillis));
       alive.add(fork);
     }

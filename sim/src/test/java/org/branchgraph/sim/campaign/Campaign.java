@@ -1,6 +1,5 @@
 package org.branchgraph.sim.campaign;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_JUMP;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_SKEW;
 import static org.branchgraph.sim.Nemesis.Fault.CRASH;
@@ -19,7 +18,6 @@ import org.branchgraph.sim.Nemesis.Episode;
 import org.branchgraph.sim.Nemesis.Fault;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.model.Graph;
@@ -28,9 +26,8 @@ import org.branchgraph.sim.world.World;
 
 /** One run: users work through a time of faults and then of calm, and the record is judged. */
 final class Campaign {
-  static final long CLOCK_ERROR_MILLIS = 1000;
 
-private static final long STORM_MILLIS = 25_000;
+  private static final long STORM_MILLIS = 25_000;
   private static final long CALM_MILLIS = 3000;
   private static final int USERS = 6;
   private static final int COMMITS_IN_CALM_MIN = 10;
@@ -41,7 +38,7 @@ private static final long STORM_MILLIS = 25_000;
   private final SimCluster cluster;
   private final History history = new History();
   private final long retentionMillis;
-private final SimBranch main;
+  private final SimBranch main;
   private final Branching branching;
   private final List<Workload> workloads = new ArrayList<>();
   private List<Episode> episodes = List.of();
@@ -49,12 +46,14 @@ private final SimBranch main;
 
   Campaign(World world, SimSpec spec) {
     this.world = world;
-retentionMillis = spec.rules().getRetentionMillis();
+    retentionMillis = spec.rules().getRetentionMillis();
     cluster = SimCluster.start(world, spec);
     main = cluster.client().branch("main");
-    branching = new Branching(main, retentionMillis);
+    branching = new Branching(main);
     workloads.addAll(List.of(new Ring(), new Reservoirs(), new Sluices(), new Churn()));
-if (retentionMillis < STORM_MILLIS) { workloads.add(new Garbage(retentionMillis)); }
+    if (retentionMillis < STORM_MILLIS) {
+      workloads.add(new Garbage());
+    }
   }
 
   void play(Set<Fault> faults, long meanGapMillis) {
@@ -78,7 +77,8 @@ if (retentionMillis < STORM_MILLIS) { workloads.add(new Garbage(retentionMillis)
     workloads.forEach(workload -> workload.setUp(tx));
     tx.commit();
     // A weak snapshot from before this commit would be right, but of no use to any workload.
-    world.sleep(History.WEAK_LAG_MILLIS);
+    world.sleep(2000);
+    cluster.nodes().forEach(node -> node.host().store().flush());
   }
 
   /** Each run has its own mix, so that some runs press hard on a few entities. */
@@ -92,7 +92,7 @@ if (retentionMillis < STORM_MILLIS) { workloads.add(new Garbage(retentionMillis)
       users.add(startUser(number, mix, 250));
     }
     users.add(startUser(USERS + 1, List.of(branching), 3000));
-users.add(startUser(USERS + 2, List.of(workloads.getLast()), 200));
+    users.add(startUser(USERS + 2, List.of(workloads.getLast()), 200));
     return users;
   }
 
@@ -119,7 +119,11 @@ users.add(startUser(USERS + 2, List.of(workloads.getLast()), 200));
   }
 
   private void audit(User user) {
-    if (world.chance(0.3)) { user.withPastStamp(retentionMillis, stamp -> audit(user.at(stamp))); } else { audit(user.either()); }
+    if (world.chance(0.3)) {
+      user.withPastStamp(stamp -> audit(user.at(stamp)));
+    } else {
+      audit(user.either());
+    }
   }
 
   private void audit(Recorded tx) {
@@ -145,7 +149,7 @@ users.add(startUser(USERS + 2, List.of(workloads.getLast()), 200));
       User user = user(0, cluster.client(), branch);
       audit(user.strong());
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
-workloads.forEach(workload -> workload.finish(user));
+      workloads.forEach(workload -> workload.finish(user));
     }
   }
 
@@ -153,7 +157,8 @@ workloads.forEach(workload -> workload.finish(user));
   private boolean ranConnected(Recorded tx) {
     List<Episode> trouble = troubleAround(tx);
     trouble.removeIf(episode -> HARMLESS.contains(episode.fault()));
-    return trouble.isEmpty() || (trouble.size() == 1 && OF_ONE_NODE.contains(trouble.getFirst().fault()));
+    return trouble.isEmpty()
+        || (trouble.size() == 1 && OF_ONE_NODE.contains(trouble.getFirst().fault()));
   }
 
   private List<Episode> troubleAround(Recorded tx) {
@@ -166,6 +171,13 @@ workloads.forEach(workload -> workload.finish(user));
   }
 
   private User user(int number, SimClient client, SimBranch branch) {
-    return new User(world, history, number, client, client.branch(branch), branching::mayBeDeleted);
+    return new User(
+        world,
+        history,
+        number,
+        client,
+        client.branch(branch),
+        retentionMillis,
+        branching::mayBeDeleted);
   }
 }

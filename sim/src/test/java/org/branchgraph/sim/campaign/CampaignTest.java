@@ -1,12 +1,12 @@
 package org.branchgraph.sim.campaign;
 
-import org.branchgraph.sim.SimSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.model.Shapes;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,9 @@ class CampaignTest {
 
   @Test
   void theSameSeedGivesTheSameTrace() {
-    Seeds.forEach(6, seed ->
+    Seeds.forEach(
+        6,
+        seed ->
             assertThat(World.run(seed, CampaignTest::underFaults))
                 .as("the trace of seed %d", seed)
                 .isEqualTo(World.run(seed, CampaignTest::underFaults)));
@@ -32,6 +34,8 @@ class CampaignTest {
 
   private static void underFaults(World world) {
     SimSpec spec = Shapes.any(world);
-new Campaign(world, world.chance(0.6) ? spec.withRetention(world.pick(List.of(3000L, 8000L))) : spec).play(Nemesis.someFaults(world), world.pick(List.of(700L, 2000L, 6000L)));
+    new Campaign(
+            world, world.chance(0.6) ? spec.withRetention(world.pick(List.of(3000L, 8000L))) : spec)
+        .play(Nemesis.someFaults(world), world.pick(List.of(700L, 2000L, 6000L)));
   }
 }

@@ -21,7 +21,8 @@ import org.branchgraph.sim.model.Query;
  */
 final class Churn implements Workload {
   private static final String HUB = "churn";
-  private static final List<String> IDS = List.of("churn/a", "churn/b", "churn/c", "churn/d", "churn/e");
+  private static final List<String> IDS =
+      List.of("churn/a", "churn/b", "churn/c", "churn/d", "churn/e");
 
   @Override
   public void setUp(Edits tx) {
@@ -61,20 +62,20 @@ final class Churn implements Workload {
   /** Read in a transaction of its own, so that the edits are plausible and yet may be stale. */
   private static Graph guess(User user) {
     Recorded tx = user.weak();
-    Graph graph = tx.read(Query.everything(id -> id.startsWith(HUB))).copy();
+    Graph graph = tx.read(Query.these(IDS)).copy();
     tx.commit();
     return graph;
   }
 
   private static void tryEdit(Recorded tx, Graph guess, Edit edit) {
-    Graph trial = guess.copy();
+
     Edits both =
         made -> {
           guess.apply(made);
           tx.edit(made);
         };
-    trial.links().keySet().removeIf(arc -> arc.source().equals(HUB));
-    if (trial.apply(edit) != null) {
+
+    if (guess.copy().apply(edit) != null) {
       return;
     }
     if (edit.hasDelete()) {

@@ -21,7 +21,6 @@ import org.branchgraph.sim.world.World;
  */
 final class Garbage implements Workload {
   private static final String KEEPER = "garbage";
-  
 
   private record Cycle(String name, int size, int branch, long askedMillis) {
     List<String> ids() {
@@ -31,14 +30,9 @@ final class Garbage implements Workload {
 
   private record Revival(Cycle cycle, int branch) {}
 
-  private final long retentionMillis;
   private final List<Cycle> cycles = new ArrayList<>();
   private final List<Revival> revivals = new ArrayList<>();
   private int names;
-
-  Garbage(long retentionMillis) {
-    this.retentionMillis = retentionMillis;
-  }
 
   /** All but the keeper, from which revived cycles hang, and which the history knows of. */
   static boolean owns(String id) {
@@ -55,7 +49,9 @@ final class Garbage implements Workload {
   public void step(User user) {
     World world = user.world();
     List<Cycle> ripe =
-        cycles.stream().filter(cycle -> world.millis() - cycle.askedMillis() > retentionMillis * 0.7).toList();
+        cycles.stream()
+            .filter(cycle -> world.millis() - cycle.askedMillis() > user.retentionMillis() * 0.7)
+            .toList();
     if (ripe.isEmpty() || world.chance(0.3)) {
       make(user);
       return;
@@ -63,15 +59,16 @@ final class Garbage implements Workload {
     Cycle cycle = world.pick(ripe.subList(Math.max(0, ripe.size() - 25), ripe.size()));
     switch (world.random().nextInt(6)) {
       case 0 -> linkBlindly(user, cycle);
-      case 1 -> checkWholeOrGone(user);
+      case 1 -> user.unlessExpired(world.millis(), () -> checkWholeOrGone(user));
       default -> world.start(() -> user.tolerating(() -> holdThenLink(user, cycle)));
     }
   }
 
   @Override
   public void finish(User user) {
+    List<Revival> acknowledged = List.copyOf(revivals);
     Graph graph = checkWholeOrGone(user);
-    for (Revival revival : revivals) {
+    for (Revival revival : acknowledged) {
       if (revival.branch() == user.branch().id()) {
         assertThat(graph.live()).as("a revived cycle").containsAll(revival.cycle().ids());
       }
@@ -81,7 +78,8 @@ final class Garbage implements Workload {
   private void make(User user) {
     World world = user.world();
     String name = "%s/%d/".formatted(KEEPER, names++);
-    Cycle cycle = new Cycle(name, 1 + world.random().nextInt(4), user.branch().id(), world.millis());
+    Cycle cycle =
+        new Cycle(name, 1 + world.random().nextInt(4), user.branch().id(), world.millis());
     SimTransaction tx = user.branch().weak();
     List<String> ids = cycle.ids();
     ids.forEach(id -> tx.create(id, "Garbage", Map.of()));
@@ -114,7 +112,7 @@ final class Garbage implements Workload {
       tx.rollback();
       return;
     }
-    world.sleep(world.random().nextLong(2 * retentionMillis));
+    world.sleep(world.random().nextLong(2 * user.retentionMillis()));
     if (world.chance(0.5)) {
       assertThat(tx.traverse(read)).as("the rest of a held cycle").hasSize(cycle.size() - 1);
     }
@@ -135,14 +133,17 @@ final class Garbage implements Workload {
   private Graph checkWholeOrGone(User user) {
     List<Cycle> made = List.copyOf(cycles);
     long stamp = user.branch().latestStamp();
-    long afterMillis = user.world().millis();
+    List<Cycle> young =
+        made.stream().filter(cycle -> user.isWithinRetention(cycle.askedMillis())).toList();
     Graph graph = Query.everything(id -> true).ask().apply(user.branch().at(stamp));
     assertThat(graph.dangling()).as("dangling links").isEmpty();
     for (Cycle cycle : made) {
       int left = (int) cycle.ids().stream().filter(graph.entities()::containsKey).count();
-      boolean young = afterMillis - cycle.askedMillis() < retentionMillis - Campaign.CLOCK_ERROR_MILLIS;
-      boolean needed = young && cycle.branch() == user.branch().id();
-      assertThat(left).as("what is left of %s", cycle).isIn(cycle.size(), needed ? cycle.size() : 0);
+
+      boolean needed = young.contains(cycle) && cycle.branch() == user.branch().id();
+      assertThat(left)
+          .as("what is left of %s", cycle)
+          .isIn(cycle.size(), needed ? cycle.size() : 0);
     }
     return graph;
   }

@@ -65,7 +65,8 @@ final class History {
       checkOrderOfOwnCommits(tx);
     }
     for (Reflection seen : reflections) {
-      requireHolds("a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
+      requireHolds(
+          "a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
       assertThat(seen.graph()).as("a mirror").isEqualTo(stateAt(seen.source(), seen.stamp()));
     }
   }
@@ -85,7 +86,9 @@ final class History {
     NavigableMap<Long, Graph> line = new TreeMap<>(Map.of(0L, inherited));
     states.put(branch, line);
     for (Recorded tx : ordered) {
-      assertThat(tx.stamp).as("the stamp of %s", tx).isGreaterThan(Math.max(forkedAt, line.lastKey()));
+      assertThat(tx.stamp)
+          .as("the stamp of %s", tx)
+          .isGreaterThan(Math.max(forkedAt, line.lastKey()));
       line.put(tx.stamp, replay(tx, line.lastEntry().getValue().copy()));
     }
   }

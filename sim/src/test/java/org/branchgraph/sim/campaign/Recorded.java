@@ -38,7 +38,7 @@ final class Recorded implements Edits {
 
   long acknowledgedMillis = Long.MAX_VALUE;
   long answeredMillis;
-boolean commitSent;
+  boolean commitSent;
   boolean inDoubt;
 
   private final World world;
@@ -63,7 +63,7 @@ boolean commitSent;
     T answer = query.ask().apply(tx);
     readings.add(new Reading(query, answer, edits.size()));
     snapshot = tx.snapshot();
-answeredMillis = world.millis();
+    answeredMillis = world.millis();
     return answer;
   }
 

@@ -42,7 +42,9 @@ final class Reservoirs implements Workload {
   @Override
   public void check(Graph snapshot) {
     long total =
-        IntStream.range(0, COUNT).mapToLong(i -> snapshot.entities().get(id(i)).number("volume")).sum();
+        IntStream.range(0, COUNT)
+            .mapToLong(i -> snapshot.entities().get(id(i)).number("volume"))
+            .sum();
     assertThat(total).as("all the water").isEqualTo(COUNT * VOLUME);
   }
 

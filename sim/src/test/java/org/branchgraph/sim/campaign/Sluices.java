@@ -32,7 +32,8 @@ final class Sluices implements Workload {
   public void check(Graph snapshot) {
     for (int i = 0; i < 2 * PAIRS; i += 2) {
       long open =
-          snapshot.entities().get(id(i)).number("open") + snapshot.entities().get(id(i + 1)).number("open");
+          snapshot.entities().get(id(i)).number("open")
+              + snapshot.entities().get(id(i + 1)).number("open");
       assertThat(open).as("open sluices of a pair").isPositive();
     }
   }

@@ -2,21 +2,31 @@ package org.branchgraph.sim.campaign;
 
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.api.Begin;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.campaign.Recorded.Level;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 
 /** One client of a campaign, about to do one piece of work on one branch. */
-record User(World world, History history, int number, SimClient client, SimBranch branch, Predicate<SimBranch> mayBeDeleted) {
+record User(
+    World world,
+    History history,
+    int number,
+    SimClient client,
+    SimBranch branch,
+    long retentionMillis,
+    Predicate<SimBranch> mayBeDeleted) {
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
   /** Now and then it claims to be a retry, which makes it queue for what it reads. */
   Recorded strong() {
     int retries = world.chance(0.2) ? 1 + world.random().nextInt(3) : 0;
-    return record(Level.STRONG, branch.begin(Begin.newBuilder().setStrong(true).setRetries(retries)));
+    return record(
+        Level.STRONG, branch.begin(Begin.newBuilder().setStrong(true).setRetries(retries)));
   }
 
   Recorded weak() {
@@ -56,24 +66,31 @@ record User(World world, History history, int number, SimClient client, SimBranc
   }
 
   /** Works with the stamp of one of the branch's latest commits, which may be past retention. */
-  void withPastStamp(long retentionMillis, LongConsumer work) {
+  void withPastStamp(LongConsumer work) {
     Recorded commit =
         history.transactions.reversed().stream()
             .filter(tx -> tx.branch.id() == branch.id() && tx.wrote())
             .skip(world.random().nextInt(world.chance(0.5) ? 5 : 100))
             .findFirst()
             .orElse(null);
-    if (commit == null) {
-      return;
+    if (commit != null) {
+      unlessExpired(commit.beganMillis, () -> work.accept(commit.stamp));
     }
+  }
+
+  /** Does work on a stamp from that time or later. */
+  void unlessExpired(long sinceMillis, Runnable work) {
     try {
-      work.accept(commit.stamp);
+      work.run();
     } catch (ClientError error) {
-      boolean old = world.millis() - commit.beganMillis > retentionMillis - Campaign.CLOCK_ERROR_MILLIS;
-      if (error.code() != ErrorCode.EXPIRED || !old) {
+      if (error.code() != ErrorCode.EXPIRED || isWithinRetention(sinceMillis)) {
         throw error;
       }
     }
+  }
+
+  boolean isWithinRetention(long sinceMillis) {
+    return world.millis() - sinceMillis < retentionMillis - CLOCK_ERROR_MILLIS;
   }
 
   private Recorded record(Level level, SimTransaction tx) {

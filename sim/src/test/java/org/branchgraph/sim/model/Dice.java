@@ -50,13 +50,15 @@ public record Dice(World world, List<String> ids) {
       case 0, 1 -> Query.get(id());
       case 2 -> Query.getMany(Stream.generate(this::id).limit(4).toList());
       case 3, 4, 5 -> Query.links(id(), incoming, type, world.random().nextInt(4));
-      case 6 -> Query.traverse(id(), incoming, type, world.pick(List.of(0, 1, 2, Integer.MAX_VALUE)));
+      case 6 ->
+          Query.traverse(id(), incoming, type, world.pick(List.of(0, 1, 2, Integer.MAX_VALUE)));
       default -> Query.scan(world.pick(TYPES));
     };
   }
 
   private Arc arc(Graph graph) {
-    List<Arc> arcs = graph.links().keySet().stream().filter(arc -> TYPES.contains(arc.type())).toList();
+    List<Arc> arcs =
+        graph.links().keySet().stream().filter(arc -> TYPES.contains(arc.type())).toList();
     return arcs.isEmpty() || world.chance(0.2)
         ? new Arc(id(), world.pick(TYPES), id(), world.pick(NAMES))
         : world.pick(arcs);
@@ -73,7 +75,15 @@ public record Dice(World world, List<String> ids) {
   private Object value() {
     long number = world.random().nextLong(-2, 1000);
     return world.pick(
-        List.of(number, number / 8.0, number > 500, "t" + number, "", content(), List.of(number, "x"), List.of()));
+        List.of(
+            number,
+            number / 8.0,
+            number > 500,
+            "t" + number,
+            "",
+            content(),
+            List.of(number, "x"),
+            List.of()));
   }
 
   private ByteString content() {

@@ -95,11 +95,13 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
   /** Makes the edit and returns null, or changes nothing and returns why it is refused. */
   public ErrorCode apply(Edit edit) {
     return switch (edit.getKindCase()) {
-      case CREATE -> entities.containsKey(edit.getCreate().getId()) ? ALREADY_EXISTS : put(edit.getCreate());
+      case CREATE ->
+          entities.containsKey(edit.getCreate().getId()) ? ALREADY_EXISTS : put(edit.getCreate());
       case PUT -> put(edit.getPut());
       case SET -> set(edit.getSet().getId(), edit.getSet().getPropsList());
       case ADD -> add(edit.getAdd().getId(), edit.getAdd().getPropsList());
-      case SET_CONTENT -> setContent(edit.getSetContent().getId(), edit.getSetContent().getContent());
+      case SET_CONTENT ->
+          setContent(edit.getSetContent().getId(), edit.getSetContent().getContent());
       case LINK -> link(edit.getLink());
       case UNLINK -> unlink(Arc.of(edit.getUnlink()));
       case DELETE -> delete(edit.getDelete());

@@ -80,7 +80,7 @@ class ModelTest {
       }
       for (Line line : lines) {
         Graph stored = line.branch().read(Query::readThoroughly);
-assertThat(stored).isEqualTo(line.latest());
+        assertThat(stored).isEqualTo(line.latest());
       }
       assertThat(client.branches().stream().map(BranchInfo::getName))
           .containsExactlyInAnyOrderElementsOf(lines.stream().map(l -> l.branch().name()).toList());

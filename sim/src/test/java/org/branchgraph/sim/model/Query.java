@@ -86,24 +86,42 @@ public record Query<T>(String name, Function<SimTransaction, T> ask, Function<Gr
     return new Query<>("everything", tx -> read(tx, ids), graph -> graph.only(ids));
   }
 
+  /** Those of the entities that exist, and their outgoing links. */
+  public static Query<Graph> these(List<String> ids) {
+    return new Query<>(
+        "these " + ids,
+        tx -> read(tx, ids).only(ids::contains),
+        graph -> graph.only(ids::contains));
+  }
+
   /** The whole graph, which must have no dangling link and list each link at both its ends. */
   public static Graph readThoroughly(SimTransaction tx) {
     Graph graph = read(tx, id -> true);
     assertThat(graph.dangling()).as("dangling links").isEmpty();
     for (String id : graph.entities().keySet()) {
       Query<?> incoming = links(id, true, null, 0);
-      assertThat(incoming.ask().apply(tx)).as(incoming.name()).isEqualTo(incoming.expect().apply(graph));
+      assertThat(incoming.ask().apply(tx))
+          .as(incoming.name())
+          .isEqualTo(incoming.expect().apply(graph));
     }
     return graph;
   }
 
   private static Graph read(SimTransaction tx, Predicate<String> wanted) {
     List<String> ids = tx.scan().stream().map(Entity::getId).filter(wanted).toList();
-    assertThat(ids).doesNotHaveDuplicates();
+    Graph graph = read(tx, ids);
+    assertThat(graph.entities()).as("what a scan lists, once each").hasSize(ids.size());
+    graph.links().keySet().removeIf(arc -> !wanted.test(arc.target()));
+    return graph;
+  }
+
+  private static Graph read(SimTransaction tx, List<String> ids) {
     Graph graph = new Graph();
     Get get = Get.newBuilder().addAllIds(ids).setContent(true).setLinks(true).build();
     for (Found found : tx.get(get)) {
-      assertThat(found.hasEntity()).as("what a scan lists can be read").isTrue();
+      if (!found.hasEntity()) {
+        continue;
+      }
       String id = found.getEntity().getId();
       graph.entities().put(id, Thing.of(found.getEntity()));
       graph.links().putAll(byName(found.getLinks().getLinksList()));
@@ -112,7 +130,6 @@ public record Query<T>(String name, Function<SimTransaction, T> ask, Function<Gr
         graph.links().putAll(byName(tx.links(ListLinks.newBuilder().setId(id).setCursor(cursor))));
       }
     }
-    graph.links().keySet().removeIf(arc -> !wanted.test(arc.target()));
     return graph;
   }
 

@@ -1,14 +1,12 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -38,10 +36,13 @@ class AvailabilityTest {
           SimTransaction strong = cutOff.strong();
           setBoth(stage, strong, 2);
           assertThat(codeOf(strong::commit)).isEqualTo(UNAVAILABLE);
-          assertThat(stage.world.millis() - began).isLessThanOrEqualTo(10_000);
+          assertThat(stage.world.millis() - began)
+              .as("the timeout, and the answer's way back")
+              .isLessThan(10_010);
 
           stage.world.network().heal();
-          stage.world.await("weak reads to converge", 5000, () -> cutOff.weak().number(stage.left, "level") == 1);
+          stage.world.await(
+              "weak reads to converge", 5000, () -> cutOff.weak().number(stage.left, "level") == 1);
         });
   }
 
@@ -61,7 +62,10 @@ class AvailabilityTest {
         stage -> {
           SimBranch fork = stage.main.fork("fork");
           stage.world.sleep(1000);
-          stage.cluster.nodes().forEach(node -> stage.cluster.replication().hold(0, node.address()));
+          stage
+              .cluster
+              .nodes()
+              .forEach(node -> stage.cluster.replication().hold(0, node.address()));
           for (long level = 1; level <= 15; level++) {
             stage.world.sleep(5000);
             for (SimBranch branch : List.of(stage.main, fork)) {

@@ -55,10 +55,9 @@ class ForkTrapsTest {
   void aDeposedLeaderDoesNotSetTheForkPoint() {
     Stage.play(
         stage -> {
-          stage.cluster.replication().hold(stage.leftShard, stage.node(0).address());
           SimBranch viaOldLeader = stage.via(0);
           viaOldLeader.strong().get(stage.left);
-          stage.lead(stage.leftShard, 1);
+          stage.deposeLeft();
           stage.via(1).write(tx -> tx.set(stage.left, Map.of("level", 1)));
 
           assertThat(viaOldLeader.fork("fork").strong().number(stage.left, "level")).isEqualTo(1);

@@ -1,14 +1,12 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.api.Begin;
-import org.branchgraph.sim.client.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.branchgraph.api.Begin;
 import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Method;
@@ -19,6 +17,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.branchgraph.sim.world.World;
@@ -26,7 +25,7 @@ import org.branchgraph.sim.world.World;
 /**
  * Three nodes, on which races can be staged. {@code main} has two shards: the left one, led by node
  * 0, holds the entity {@link #left}; the right one, led by node 1, holds {@link #right}. Node 2
- * leads the rest, so that its calls to either cross the network.
+ * leads neither, so that its calls to either cross the network.
  */
 final class Stage {
   private static final int SEEDS = 12;
@@ -42,7 +41,9 @@ final class Stage {
 
   private Stage(World world) {
     this.world = world;
-    cluster = SimCluster.start(world, SimSpec.of(3).withShards(2, 1).withRules(rules -> rules.setBalance(false)));
+    cluster =
+        SimCluster.start(
+            world, SimSpec.of(3).withShards(2, 1).withRules(rules -> rules.setBalance(false)));
     main = cluster.client().branch("main");
     left = idIn(0);
     right = idIn(1);
@@ -54,10 +55,11 @@ final class Stage {
             tx.create(id, "Gauge", Map.of("level", 0));
           }
         });
-    for (ShardStatus shard : cluster.status().getShardsList()) {
-      lead(shard.getId(), shard.getId() == leftShard ? 0 : shard.getId() == rightShard ? 1 : 2);
-    }
     world.sleep(SETTLING_MILLIS);
+    world.await(
+        "the preferred leaders",
+        20_000,
+        () -> cluster.leaderOf(leftShard) == node(0) && cluster.leaderOf(rightShard) == node(1));
   }
 
   static void play(Consumer<Stage> scene) {
@@ -81,16 +83,13 @@ final class Stage {
     return main.read(tx -> tx.number(id, "level"));
   }
 
-  /** The old leader is not told, and finds out only if it can be reached. */
-  void lead(int shard, int node) {
-    String address = node(node).address();
-    world.await(
-        "node " + node + " to lead",
-        10_000,
-        () -> {
-          cluster.replication().usurp(shard, address);
-          return address.equals(cluster.replication().leaderOf(shard));
-        });
+  /** Another node takes over the left shard, and node 0 hears nothing of it. */
+  void deposeLeft() {
+    cluster.replication().hold(leftShard, node(0).address());
+    while (cluster.leaderOf(leftShard) == node(0)) {
+      cluster.replication().usurp(leftShard, node(1 + world.random().nextInt(2)).address());
+      world.sleep(1);
+    }
   }
 
   /** Holds back a node's calls of one kind to one shard, and returns what ends that. */
@@ -100,7 +99,9 @@ final class Stage {
         .network()
         .tap(
             (from, to, frame) ->
-                from.equals(sender) && Frames.calls(frame, method) && Frames.slot(frame) == shard ? millis : 0);
+                from.equals(sender) && Frames.calls(frame, method) && Frames.slot(frame) == shard
+                    ? millis
+                    : 0);
   }
 
   Runnable drop(int node, Method<?, ?> method, int shard) {
@@ -130,7 +131,10 @@ final class Stage {
   void splitOff(String id) {
     int old = cluster.shardOf(main, id).getId();
     SplitRequest split =
-        SplitRequest.newBuilder().setShard(old).setAt(Keys.position(main.id(), Keys.header(id))).build();
+        SplitRequest.newBuilder()
+            .setShard(old)
+            .setAt(Keys.position(main.id(), Keys.header(id)))
+            .build();
     cluster.client().call(ClusterGrpc.getSplitShardMethod(), split);
     world.await("the split", 20_000, () -> cluster.shardOf(main, id).getId() != old);
   }

@@ -144,8 +144,8 @@ class TransactionTrapsTest {
         stage -> {
           SimBranch viaOldLeader = stage.via(0);
           viaOldLeader.strong().get(stage.left);
-          stage.cluster.replication().hold(stage.leftShard, stage.node(0).address());
-          stage.lead(stage.leftShard, 1);
+
+          stage.deposeLeft();
           stage.via(1).write(tx -> tx.set(stage.left, Map.of("level", 1)));
           long level = viaOldLeader.read(tx -> tx.number(stage.left, "level"));
 
@@ -158,8 +158,8 @@ class TransactionTrapsTest {
     Stage.play(
         stage -> {
           SimTransaction reader = stage.via(0).strong();
-          stage.cluster.replication().hold(stage.leftShard, stage.node(0).address());
-          stage.lead(stage.leftShard, 1);
+
+          stage.deposeLeft();
           SimTransaction writer = stage.via(1).weak();
           writer.set(stage.left, Map.of("level", 1));
           long written = writer.commit();
