@@ -7,7 +7,9 @@ import java.util.stream.Stream;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.node.Node;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.client.Server;
 import org.branchgraph.sim.log.SimReplication;
 import org.branchgraph.sim.world.Host;
@@ -51,6 +53,11 @@ public final class SimNode implements Server {
 
   public boolean isReady() {
     return isUp() && node != null && node.isReady();
+  }
+
+  /** The running node's, on its control lane. */
+  public Gateway gateway() {
+    return Invariants.present(node, "a node that was started").gateway();
   }
 
   /** Starts it if it is down, without waiting. */

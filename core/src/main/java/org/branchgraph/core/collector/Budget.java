@@ -1,16 +1,21 @@
 package org.branchgraph.core.collector;
 
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.Roster;
+
 /**
  * How much of a node's memory collection may use.
  *
  * @param markBytes for its share of a mark
  * @param sweepRecords the most that a sweep holds, and so the largest cycle that it can remove
  */
-public record Budget(long markBytes, long sweepRecords) {
+record Budget(long markBytes, long sweepRecords) {
   /** A record is held as a link of the survey, as a write, and in the entries that carry it. */
   private static final int SWEEP_BYTES_PER_RECORD = 600;
 
-  public static Budget of(long bytes) {
+  static Budget of(CatalogView catalog) {
+    long ruled = Roster.rules(catalog).getCollectorBytes();
+    long bytes = ruled > 0 ? ruled : Runtime.getRuntime().maxMemory() / 3;
     return new Budget(bytes, bytes / SWEEP_BYTES_PER_RECORD);
   }
 }

@@ -15,7 +15,7 @@ public final class Collector {
   private Collector() {}
 
   /** Call before the lanes get any work, with one gate for each; the control lane's comes first. */
-  public static void install(List<Gatekeeper.Gate> gates, Store store, Budget budget) {
+  public static void install(List<Gatekeeper.Gate> gates, Store store) {
     for (Gatekeeper.Gate gate : gates) {
       Gateway gateway = gate.gateway();
       Pace pace = new Pace(gateway.lane(), gate.replicas());
@@ -25,7 +25,7 @@ public final class Collector {
     }
     Gateway control = gates.getFirst().gateway();
     new Gatekeeper(control, gates).start();
-    new MarkWorker(control, budget.markBytes()).start();
-    new Coordinator(control, budget).start();
+    new MarkWorker(control, () -> Budget.of(control.catalog().view()).markBytes()).start();
+    new Coordinator(control).start();
   }
 }

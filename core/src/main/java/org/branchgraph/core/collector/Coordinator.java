@@ -46,7 +46,6 @@ final class Coordinator {
 
   private final Gateway gateway;
   private final Lane lane;
-  private final Budget budget;
   private final Fences fences;
   private final Horizons horizons;
   private final SequencedMap<Long, PassRun> requests = new LinkedHashMap<>();
@@ -59,9 +58,8 @@ final class Coordinator {
   private Deadline horizonRest;
   private long buriedAtHorizon;
 
-  Coordinator(Gateway gateway, Budget budget) {
+  Coordinator(Gateway gateway) {
     this.gateway = gateway;
-    this.budget = budget;
     lane = gateway.lane();
     fences = new Fences(gateway);
     horizons = new Horizons(gateway, fences);
@@ -141,7 +139,7 @@ final class Coordinator {
         return waiting;
       }
     }
-    PassRun pass = new PassRun(gateway, fences, budget, dryRun);
+    PassRun pass = new PassRun(gateway, fences, dryRun);
     passes.add(pass);
     if (passes.size() == 1) {
       lane.start(this::runPasses);
@@ -165,12 +163,7 @@ final class Coordinator {
   private void record(Pass pass) {
     gateway
         .catalog()
-        .update(
-            lane.deadline(UPDATE_MILLIS),
-            update -> {
-              update.put(LAST_PASS, "", pass);
-              return Done.DONE;
-            });
+        .change(lane.deadline(UPDATE_MILLIS), update -> update.put(LAST_PASS, "", pass));
   }
 
   /** Garbage ripens no faster than retention, and passes take a twentieth of the time at most. */

@@ -45,10 +45,10 @@ final class PassRun {
   private long oldestSnapshot = Long.MAX_VALUE;
   private long markBytes;
 
-  PassRun(Gateway gateway, Fences fences, Budget budget, boolean dryRun) {
+  PassRun(Gateway gateway, Fences fences, boolean dryRun) {
     this.gateway = gateway;
     this.fences = fences;
-    this.budget = budget;
+    budget = Budget.of(gateway.catalog().view());
     lane = gateway.lane();
     pass.setDryRun(dryRun).setNode(gateway.rpc().self());
   }

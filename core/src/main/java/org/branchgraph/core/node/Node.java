@@ -11,6 +11,8 @@ import org.branchgraph.core.cluster.ClusterClock;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.collector.Collector;
+import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Done;
@@ -33,6 +35,7 @@ public final class Node {
   private final ClusterClock clock;
   private final Membership membership;
   private final List<Entrance> entrances = new ArrayList<>();
+  private final List<Gatekeeper.Gate> gates = new ArrayList<>();
 
   public Node(Host host, NodeSettings settings) {
     this.host = host;
@@ -48,6 +51,7 @@ public final class Node {
             update -> Tokens.addFirst(update, settings.adminToken(), clock.now()));
     InheritedCache cache = new InheritedCache(settings.cacheBytes());
     exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
+    Collector.install(gates, host.store());
   }
 
   private void equip(Rpc rpc, InheritedCache cache) {
@@ -59,6 +63,7 @@ public final class Node {
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
+    gates.add(new Gatekeeper.Gate(gateway, services.replicas()));
     if (lane.equals(control)) {
       services.registerOnControlLane();
     }
@@ -83,6 +88,11 @@ public final class Node {
   /** The lanes on which clients are served: all but the control lane, unless that is all. */
   public List<Frontend> frontends() {
     return List.copyOf(entrances);
+  }
+
+  /** The control lane's, for jobs that run inside the node. Use it on that lane. */
+  public Gateway gateway() {
+    return gates.getFirst().gateway();
   }
 
   /** Sends clients elsewhere and hands over leadership. Ends within a few seconds. */

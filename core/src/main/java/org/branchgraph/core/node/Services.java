@@ -7,6 +7,7 @@ import org.branchgraph.core.branch.Janitor;
 import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.collector.CollectorApi;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -16,6 +17,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new BranchApi(gateway).register(api);
     new TokenApi(gateway.catalog(), gateway.clock(), host.secrets()).register(api);
     new ClusterApi(gateway.lane(), gateway.catalog(), membership).register(api);
+    CollectorApi.register(api, gateway);
   }
 
   void registerOnControlLane() {

@@ -54,7 +54,9 @@ final class GraphReader {
     }
     RecordSource source = wanted -> transaction.read(wanted, ENTITY_RECORDS, get.getContent());
     List<Page> pages = source.readLeading(spans, Part.OUT);
-    rescues.rescue(pages);
+    while (!rescues.rescue(pages)) {
+      pages = source.readLeading(spans, Part.OUT);
+    }
     long bytes = 0;
     for (int i = 0; i < pages.size() && bytes < REPLY_BYTES; i++) {
       Found found = found(get.getIds(i), pages.get(i), get);
@@ -65,7 +67,7 @@ final class GraphReader {
   }
 
   private Found found(String id, Page page, Get get) {
-    Entity entity = rescues.isSwept(id) ? null : Records.entity(id, page.getVersionsList());
+    Entity entity = Records.entity(id, page.getVersionsList());
     if (entity == null) {
       return Found.getDefaultInstance();
     }
@@ -90,15 +92,13 @@ final class GraphReader {
   /** A page of links for each span, without those from entities that the collector has taken. */
   List<Page> linkPages(List<Span> spans, boolean incoming, int limit) {
     List<Page> pages = transaction.read(spans, limit, false);
-    if (transaction.holdsWhatItReads()) {
-      rescueSources(pages, incoming);
+    while (transaction.holdsWhatItReads() && !rescueSources(pages, incoming)) {
+      pages = transaction.read(spans, limit, false);
     }
-    return pages.stream()
-        .map(page -> Pages.retain(page, link -> !rescues.isSwept(link.getKey())))
-        .toList();
+    return pages;
   }
 
-  private void rescueSources(List<Page> pages, boolean incoming) {
+  private boolean rescueSources(List<Page> pages, boolean incoming) {
     List<Page> filled = pages.stream().filter(page -> page.getVersionsCount() > 0).toList();
     List<Page> flags = flags(filled.stream().map(page -> flagOfOwner(page, incoming)).toList());
     if (incoming) {
@@ -112,7 +112,7 @@ final class GraphReader {
       }
       flags = flags(suspects);
     }
-    rescues.rescue(flags);
+    return rescues.rescue(flags);
   }
 
   private static ByteString flagOfOwner(Page links, boolean incoming) {

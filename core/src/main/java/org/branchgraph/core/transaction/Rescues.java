@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction;
 
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -28,26 +27,19 @@ final class Rescues {
   private final Gateway gateway;
   private final Transaction transaction;
   private final Set<String> pardoned = new HashSet<>();
-  private final Set<String> swept = new HashSet<>();
 
   Rescues(Gateway gateway, Transaction transaction) {
     this.gateway = gateway;
     this.transaction = transaction;
   }
 
-  boolean isSwept(String id) {
-    return !swept.isEmpty() && swept.contains(id);
-  }
-
-  /** Whether the link with this key went with its source. */
-  boolean isSwept(ByteString link) {
-    return !swept.isEmpty() && swept.contains(Keys.link(link).getSource());
-  }
-
-  /** Rescues each entity whose flag is among these records. */
-  void rescue(Collection<Page> pages) {
+  /**
+   * Rescues each entity whose flag is among these records. Returns false if it came too late for
+   * any, so that what was just read is out of date.
+   */
+  boolean rescue(Collection<Page> pages) {
     if (!transaction.holdsWhatItReads()) {
-      return;
+      return true;
     }
     List<String> flagged =
         pages.stream()
@@ -57,17 +49,21 @@ final class Rescues {
             .filter(pardoned::add)
             .toList();
     if (flagged.isEmpty()) {
-      return;
+      return true;
     }
     Deadline deadline = transaction.deadline();
     try {
-      pardon(flagged, deadline.within(Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2)));
+      long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
+      List<String> swept = pardon(flagged, deadline.within(patience));
+      swept.forEach(transaction::hide);
+      return swept.isEmpty();
     } catch (Failure failure) {
       if (!failure.isTransient() && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
         throw failure;
       }
       // Reads stay available without a majority, at the price of writing.
       transaction.loseHolds();
+      return true;
     }
   }
 
@@ -76,7 +72,8 @@ final class Rescues {
         && version.getValue().equals(Condemned.FLAGGED);
   }
 
-  private void pardon(List<String> ids, Deadline deadline) {
+  /** Returns those that were swept before. */
+  private List<String> pardon(List<String> ids, Deadline deadline) {
     int layer = transaction.branch().getId();
     long stamp =
         gateway
@@ -102,10 +99,10 @@ final class Rescues {
                 .readLayer(later.clone().addAllSpans(spans).build(), deadline)
                 .getPagesList();
     List<Span> spans = ids.stream().map(id -> Spans.of(Keys.condemned(id))).toList();
-    for (Page page : flags.readAll(spans, Part.OUT)) {
-      page.getVersionsList().stream()
-          .filter(version -> version.getValue().equals(Condemned.SWEPT))
-          .forEach(version -> swept.add(Keys.entity(version.getKey())));
-    }
+    return flags.readAll(spans, Part.OUT).stream()
+        .flatMap(page -> page.getVersionsList().stream())
+        .filter(version -> version.getValue().equals(Condemned.SWEPT))
+        .map(version -> Keys.entity(version.getKey()))
+        .toList();
   }
 }

@@ -5,15 +5,19 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -43,6 +47,7 @@ public final class Transaction {
   private final Claim claim;
   private final Snapshot snapshot;
   private final List<Plan.Step> steps = new ArrayList<>(2);
+  private final Set<String> swept = new HashSet<>();
 
   /** The first steps as they look on the snapshot, so that reads see them. */
   private @Nullable Plan preview;
@@ -105,12 +110,12 @@ public final class Transaction {
   public List<Page> read(List<Span> spans, int limit, boolean content) {
     if (previewed < steps.size()) {
       if (preview == null) {
-        preview = new Plan(wanted -> snapshot.read(wanted, 0, false, deadline), false);
+        preview = new Plan(wanted -> readUnswept(wanted, 0, false), false);
       }
       preview.add(steps.subList(previewed, steps.size()));
       previewed = steps.size();
     }
-    List<Page> pages = spans.isEmpty() ? List.of() : snapshot.read(spans, limit, content, deadline);
+    List<Page> pages = spans.isEmpty() ? List.of() : readUnswept(spans, limit, content);
     if (preview == null) {
       return pages;
     }
@@ -119,6 +124,24 @@ public final class Transaction {
       edited.add(preview.over(spans.get(edited.size()), page));
     }
     return edited;
+  }
+
+  private List<Page> readUnswept(List<Span> spans, int limit, boolean content) {
+    List<Page> pages = snapshot.read(spans, limit, content, deadline);
+    return swept.isEmpty()
+        ? pages
+        : pages.stream().map(page -> Pages.retain(page, this::isUnswept)).toList();
+  }
+
+  private boolean isUnswept(Version version) {
+    ByteString key = version.getKey();
+    return !swept.contains(Keys.entity(key))
+        && (Keys.part(key) != Part.IN || !swept.contains(Keys.link(key).getSource()));
+  }
+
+  /** The collector has taken the entity since the snapshot, with its links: show it no more. */
+  void hide(String id) {
+    swept.add(id);
   }
 
   public void edit(Edit edit) {

@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 
 /** The branches that are swept, and those that they inherit from, as a tree. Immutable. */
 final class Lineage {
@@ -17,7 +16,7 @@ final class Lineage {
   private final Int2ObjectMap<List<Branch>> forks = new Int2ObjectOpenHashMap<>();
 
   static Lineage of(CatalogView catalog) {
-    return new Lineage(catalog.rows(Table.BRANCHES, "").values());
+    return new Lineage(catalog.branches().toList());
   }
 
   Lineage(Collection<Branch> all) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Deadline;
@@ -115,7 +114,7 @@ final class MarkShare {
   }
 
   private void loadAndTrace() {
-    List<Shard> shards = new ArrayList<>(catalog.rows(Table.SHARDS, "").values());
+    List<Shard> shards = new ArrayList<>(catalog.shards());
     shards.removeIf(shard -> !mayHoldShare(shard));
     // So that the scans under way at one time fall on different nodes.
     Collections.shuffle(shards, lane.random());

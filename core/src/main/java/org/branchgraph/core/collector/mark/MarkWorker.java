@@ -3,6 +3,7 @@ package org.branchgraph.core.collector.mark;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
@@ -14,11 +15,11 @@ public final class MarkWorker {
   static final long ABANDONED_MILLIS = 60_000;
 
   private final Gateway gateway;
-  private final long bytesMax;
+  private final LongSupplier bytesMax;
   private @Nullable MarkShare share;
   private Deadline abandoned;
 
-  public MarkWorker(Gateway gateway, long bytesMax) {
+  public MarkWorker(Gateway gateway, LongSupplier bytesMax) {
     this.gateway = gateway;
     this.bytesMax = bytesMax;
     abandoned = gateway.lane().deadline(0);
@@ -43,7 +44,7 @@ public final class MarkWorker {
   private Empty begin(MarkPlan plan) {
     endIf(true);
     abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
-    share = new MarkShare(gateway, plan, bytesMax);
+    share = new MarkShare(gateway, plan, bytesMax.getAsLong());
     return Empty.getDefaultInstance();
   }
 

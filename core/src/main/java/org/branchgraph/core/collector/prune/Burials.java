@@ -13,7 +13,6 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
@@ -72,7 +71,7 @@ public final class Burials {
 
   /** Forks come before their parents. */
   private static List<Integer> erasable(CatalogView catalog) {
-    Collection<Branch> all = catalog.rows(Table.BRANCHES, "").values();
+    Collection<Branch> all = catalog.branches().toList();
     List<Branch> standing = all.stream().filter(branch -> !isErased(catalog, branch)).toList();
     Multiset<Integer> forks = HashMultiset.create(Lists.transform(standing, Branch::getParent));
     List<Integer> erasable = new ArrayList<>();
@@ -105,7 +104,7 @@ public final class Burials {
       Parallel.forEach(gateway.lane(), some, AT_ONCE, layer -> tellShards(layer, life));
       gateway
           .catalog()
-          .update(
+          .change(
               gateway.lane().deadline(CALL_MILLIS),
               update -> {
                 for (int layer : some) {
@@ -113,7 +112,6 @@ public final class Burials {
                     record.accept(update, key(layer));
                   }
                 }
-                return Done.DONE;
               });
     }
   }

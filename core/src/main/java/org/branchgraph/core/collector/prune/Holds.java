@@ -25,7 +25,7 @@ final class Holds {
 
   Holds(CatalogView catalog) {
     this.catalog = catalog;
-    for (Branch branch : catalog.rows(Table.BRANCHES, "").values()) {
+    for (Branch branch : catalog.branches().toList()) {
       if (!Burials.isErased(catalog, branch)) {
         if (branch.getParent() != 0) {
           add(branch.getParent(), branch.getForkedAt());

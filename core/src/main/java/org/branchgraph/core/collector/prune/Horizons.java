@@ -5,7 +5,6 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.fence.Milestone;
-import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -48,21 +47,20 @@ public final class Horizons {
     long journal = Math.min(horizon, Math.min(now, decidedEverywhere(poll)) - JOURNAL_KEPT);
     gateway
         .catalog()
-        .update(
+        .change(
             gateway.lane().deadline(UPDATE_MILLIS),
             update -> {
               update.raiseHorizon(horizon);
               if (journal > journalHorizon(update)) {
                 update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
               }
-              return Done.DONE;
             });
   }
 
   /** A shard with an undecided prepare will ask the other participants' journals about it. */
   private long decidedEverywhere(Fences.Poll poll) {
     long decided = Long.MAX_VALUE;
-    for (Shard shard : gateway.catalog().view().rows(Table.SHARDS, "").values()) {
+    for (Shard shard : gateway.catalog().view().shards()) {
       decided = Math.min(decided, poll.report().getDecidedOrDefault(shard.getId(), 0));
     }
     return decided;

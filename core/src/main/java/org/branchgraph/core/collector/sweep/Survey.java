@@ -9,7 +9,9 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.collector.sweep.Candidate.State;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,10 @@ final class Survey {
   private final Findings findings;
   private final UnaryOperator<List<String>> unmarkedOf;
 
-  /** Unmarked and unread. Sources come first, depth first, since they have to go first. */
-  private final Deque<Candidate> frontier = new ArrayDeque<>();
+  /** Unmarked and unread. They are read first, and depth first, since they have to go first. */
+  private final Deque<Candidate> upstream = new ArrayDeque<>();
 
+  private final Deque<Candidate> downstream = new ArrayDeque<>();
   private final Set<Candidate> asked = new HashSet<>();
 
   Survey(BranchAccess branch, UnaryOperator<List<String>> unmarkedOf) {
@@ -44,15 +47,12 @@ final class Survey {
   List<Component> explore(Iterator<String> seeds, long seededRecords, long recordsMax) {
     while (findings.records() < recordsMax) {
       Set<Candidate> batch = new LinkedHashSet<>();
-      while (batch.size() < Reading.SPANS_AT_ONCE) {
-        Candidate next = frontier.poll();
-        if (next == null && (findings.records() >= seededRecords || !seeds.hasNext())) {
-          break;
-        }
-        next = next == null ? findings.candidate(seeds.next()) : next;
-        if (next.state == State.UNREAD) {
-          batch.add(next);
-        }
+      fill(batch, upstream::poll);
+      if (batch.isEmpty()) {
+        fill(batch, downstream::poll);
+      }
+      if (findings.records() < seededRecords) {
+        fill(batch, () -> seeds.hasNext() ? findings.candidate(seeds.next()) : null);
       }
       if (batch.isEmpty()) {
         break;
@@ -63,9 +63,20 @@ final class Survey {
     return Component.among(findings.candidates());
   }
 
+  private static void fill(Set<Candidate> batch, Supplier<@Nullable Candidate> queue) {
+    while (batch.size() < Reading.SPANS_AT_ONCE) {
+      Candidate next = queue.get();
+      if (next == null) {
+        return;
+      } else if (next.state == State.UNREAD) {
+        batch.add(next);
+      }
+    }
+  }
+
   /** Where the survey would have gone on, had it had room. */
   @Nullable String nextUnread() {
-    return frontier.stream()
+    return Stream.concat(upstream.stream(), downstream.stream())
         .filter(candidate -> candidate.state == State.UNREAD)
         .map(candidate -> candidate.id)
         .findFirst()
@@ -82,10 +93,10 @@ final class Survey {
     met.forEach(candidate -> candidate.state = State.KEPT);
     for (String id : unmarkedOf.apply(met.stream().map(candidate -> candidate.id).toList())) {
       findings.candidate(id).state = State.UNREAD;
-      frontier.addLast(findings.candidate(id));
+      downstream.add(findings.candidate(id));
     }
     for (Candidate candidate : read) {
-      candidate.sources.stream().filter(end -> end.state == State.UNREAD).forEach(frontier::push);
+      candidate.sources.stream().filter(end -> end.state == State.UNREAD).forEach(upstream::push);
     }
   }
 }

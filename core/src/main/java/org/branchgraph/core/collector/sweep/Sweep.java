@@ -17,7 +17,6 @@ import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
-import org.jspecify.annotations.Nullable;
 
 /** One pass's sweep of one branch, in rounds of bounded size. */
 public final class Sweep {
@@ -42,6 +41,7 @@ public final class Sweep {
   private final Terms terms;
   private final Pass.Builder pass;
   private final Flags flags;
+  private boolean metEndlessCycle;
 
   /** Garbage that a round has dealt with and left in place; no later one starts from it. */
   private final Set<String> counted = new HashSet<>();
@@ -83,35 +83,45 @@ public final class Sweep {
         survey.explore(seeds, terms.recordsMax() / 8, terms.recordsMax()).stream()
             .collect(partitioningBy(Component::isComplete));
     sweep(survey.findings(), byCompleteness.getOrDefault(true, List.of()));
-    String giant =
-        byCompleteness.getOrDefault(false, List.of()).stream()
-            .max(comparingLong(Component::records))
-            .map(largest -> largest.members().getFirst().id)
-            .orElse(null);
-    while (giant != null) {
-      giant = slice(giant);
-    }
+    byCompleteness.getOrDefault(false, List.of()).stream()
+        .max(comparingLong(Component::records))
+        .map(largest -> largest.members().getFirst().id)
+        .filter(unused -> !metEndlessCycle)
+        .ifPresent(this::slice);
     return Done.DONE;
   }
 
   /**
-   * Takes what fits of one component from its upstream end, and names where to go on, if at all.
+   * Walks upstream from the entity to where its component begins, and removes it from there on, as
+   * much at a time as fits. A walk that comes back to a landmark, which it moves on at doubling
+   * distances, is going round a cycle that does not fit.
    */
-  private @Nullable String slice(String member) {
-    Survey survey = new Survey(branch, advice::unmarkedOf);
-    List<Component> part = survey.explore(List.of(member).iterator(), 1, terms.recordsMax());
-    if (sweep(survey.findings(), part) > 0) {
-      return survey.nextUnread();
+  private void slice(String start) {
+    String landmark = null;
+    int steps = 0;
+    for (String member = start; member != null && !metEndlessCycle; ) {
+      Survey survey = new Survey(branch, advice::unmarkedOf);
+      List<Component> part = survey.explore(List.of(member).iterator(), 1, terms.recordsMax());
+      List<Candidate> members = Component.membersOf(part);
+      if (sweep(survey.findings(), part) > 0) {
+        landmark = null;
+        steps = 0;
+      } else if (members.stream().anyMatch(Candidate::isDoomed)) {
+        return;
+      } else if (landmark != null && survey.findings().candidate(landmark).records > 0) {
+        reportEndlessCycle(member);
+      } else if (Integer.bitCount(++steps) == 1) {
+        landmark = member;
+      }
+      member = survey.nextUnread();
     }
-    List<Candidate> members = Component.membersOf(part);
-    members.forEach(each -> counted.add(each.id));
-    if (survey.nextUnread() != null && members.stream().noneMatch(Candidate::isDoomed)) {
-      pass.setProblem(
-          "the garbage around '%s' on branch '%s' has a cycle of over %d records; %s"
-              .formatted(
-                  member, branch.name(), terms.recordsMax(), "give the nodes a larger heap"));
-    }
-    return null;
+  }
+
+  private void reportEndlessCycle(String member) {
+    metEndlessCycle = true;
+    pass.setProblem(
+        "the garbage around '%s' on branch '%s' has a cycle of over %d records; %s"
+            .formatted(member, branch.name(), terms.recordsMax(), "give the nodes larger heaps"));
   }
 
   /** Returns how many entities went. */

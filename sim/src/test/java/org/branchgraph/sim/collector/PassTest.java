@@ -1,0 +1,210 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.cut;
+import static org.branchgraph.sim.collector.Scene.draw;
+import static org.branchgraph.sim.collector.Scene.entities;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.GarbageEntity;
+import org.branchgraph.api.Pass;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.junit.jupiter.api.Test;
+
+/** What a pass takes, and what it leaves. */
+class PassTest {
+  @Test
+  void takesOldGarbageWithItsCyclesAndLeavesTheRest() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>live>hub", "a>b>c>a", "c>hub", "self>self", "lone");
+          assertThat(scene.collect().getCollected()).isZero();
+          scene.age();
+          draw(scene.main, "young>lone");
+          Pass pass = scene.collect();
+          assertThat(pass.getCollected()).isEqualTo(4);
+          assertThat(pass.getLinks()).isEqualTo(8);
+          assertThat(entities(scene.main)).containsExactly("hub", "live", "lone", "young");
+        });
+  }
+
+  @Test
+  void runsByItself() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>live", "a>b");
+          scene.world.await("a pass", 60_000, () -> scene.lastPass().getCollected() == 2);
+          assertThat(entities(scene.main)).containsExactly("live");
+        });
+  }
+
+  @Test
+  void dryRunListsAndWritesNothing() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>live", "a>b");
+          scene.age();
+          long stored = scene.stored(Column.GRAPH, key -> true);
+          assertThat(scene.pass(true).getGarbageList())
+              .extracting(GarbageEntity::getId)
+              .containsExactlyInAnyOrder("a", "b");
+          assertThat(scene.stored(Column.GRAPH, key -> true)).isEqualTo(stored);
+        });
+  }
+
+  @Test
+  void whatWasReachableWithinRetentionStays() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a>b>c");
+          scene.age();
+          cut(scene.main, "root", "a");
+          assertThat(scene.collect().getCollected()).isZero();
+          scene.age();
+          assertThat(scene.collect().getCollected()).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void forkLosesItsOwnGarbageThoughAnotherBranchUsesTheSameIds() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>hub");
+          SimBranch keeps = scene.main.fork("keeps");
+          SimBranch loses = scene.main.fork("loses");
+          draw(keeps, "root>x>y");
+          draw(loses, "x>y>hub");
+          scene.age();
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+          assertThat(entities(keeps)).containsExactly("hub", "x", "y");
+          assertThat(entities(loses)).containsExactly("hub");
+        });
+  }
+
+  @Test
+  void inheritedEntitiesGoOnceNoBranchReachesThem() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a>b>c>b");
+          SimBranch fork = scene.main.fork("fork");
+          SimBranch nested = fork.fork("nested");
+          cut(scene.main, "root", "a");
+          cut(fork, "root", "a");
+          scene.age();
+          assertThat(scene.collect().getCollected()).isZero();
+          cut(nested, "root", "a");
+          scene.age();
+          assertThat(scene.collect().getCollected()).isEqualTo(9);
+          assertThat(entities(nested)).isEmpty();
+        });
+  }
+
+  @Test
+  void deletedParentKeepsOnlyWhatItsForkReaches() {
+    Scene.play(
+        scene -> {
+          SimBranch parent = scene.main.fork("parent");
+          draw(parent, "root>a>b", "root>kept");
+          SimBranch child = parent.fork("child");
+          scene.client.deleteBranch("parent");
+          cut(child, "root", "a");
+          scene.age();
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+          assertThat(entities(child)).containsExactly("kept");
+        });
+  }
+
+  @Test
+  void linksThatTheCollectorRemovedMakeNothingYoung() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b>c");
+          scene.age();
+          assertThat(scene.sweep(scene.main, List.of("a")).getCollected()).isOne();
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void severalWorkersShareAGraphThatOneCannotHold() {
+    SimSpec small = SimSpec.of(5).withRetention(Scene.RETENTION_MILLIS);
+    Scene.play(
+        2,
+        small.withRules(rules -> rules.setCollectorBytes(30_000)),
+        scene -> {
+          draw(scene.main, "root>" + chain("river", 900), "a>b>a");
+          draw(scene.main.fork("fork"), "river899>side>branch", "x>river5");
+          scene.age();
+          Pass pass = scene.collect();
+          assertThat(pass.getWorkers()).isGreaterThan(2);
+          assertThat(pass.getCollected()).isEqualTo(3);
+          assertThat(pass.getRescued()).isZero();
+          assertThat(scene.pass(true).getBranches()).as("branches with suspects").isZero();
+        });
+  }
+
+  @Test
+  void componentLargerThanMemoryGoesInSlicesThatCutNoCycle() {
+    Scene.play(
+        2,
+        Scene.SPEC.withRules(rules -> rules.setCollectorBytes(60_000)),
+        scene -> {
+          draw(scene.main, chain("n", 600), "n19>n10", "n70>n60");
+          scene.age();
+          Promise<Done> passes =
+              scene.world.start(() -> IntStream.range(0, 3).forEach(i -> scene.collect()));
+          while (!passes.isDone()) {
+            List<String> left = entities(scene.main);
+            assertThat(left.contains("n10")).isEqualTo(left.contains("n19"));
+            assertThat(left.contains("n60")).isEqualTo(left.contains("n70"));
+          }
+          passes.await();
+          assertThat(entities(scene.main)).isEmpty();
+        });
+  }
+
+  @Test
+  void cycleLargerThanMemoryIsReportedAndStarvesNothing() {
+    Scene.play(
+        1,
+        Scene.SPEC.withRules(rules -> rules.setCollectorBytes(60_000)),
+        scene -> {
+          draw(scene.main, chain("n", 700) + ">n0", "a>b");
+          scene.age();
+          assertThat(scene.pass(false).getProblem()).contains("cycle");
+          assertThat(entities(scene.main)).hasSize(700).doesNotContain("a", "b");
+        });
+  }
+
+  @Test
+  void passOutlivesTheNodeThatRanIt() {
+    Scene.play(
+        4,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "root>live", chain("n", 50) + ">n0");
+          scene.age();
+          SimNode coordinator = scene.cluster.leaderOf(1);
+          Promise<Done> pass = scene.world.start(scene::collect);
+          scene.world.sleep(scene.world.random().nextLong(30));
+          coordinator.crash();
+          pass.await();
+          assertThat(entities(scene.main).size()).isIn(1, 51);
+          coordinator.start();
+          scene.cluster.awaitHealthy();
+          scene.collect();
+          assertThat(entities(scene.main)).containsExactly("live");
+        });
+  }
+
+  private static String chain(String prefix, int length) {
+    return IntStream.range(0, length).mapToObj(i -> prefix + i).collect(Collectors.joining(">"));
+  }
+}

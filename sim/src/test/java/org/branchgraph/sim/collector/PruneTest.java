@@ -1,0 +1,178 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.cut;
+import static org.branchgraph.sim.collector.Scene.draw;
+import static org.branchgraph.sim.collector.Scene.entities;
+import static org.branchgraph.sim.collector.Scene.present;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/** Pruning frees every version that nobody can read, and no other. */
+class PruneTest {
+  @Test
+  void replacedVersionsGoWithTheirContent() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          for (int i = 0; i < 40; i++) {
+            ByteString content = ByteString.copyFromUtf8("content " + i);
+            scene.main.write(tx -> tx.setContent("a", content));
+          }
+          scene.awaitVersions("a", 3);
+          assertThat(scene.stored(Column.CONTENT, key -> true)).isEqualTo(3);
+          assertThat(scene.main.read(tx -> present(tx, "a")).getContent().toStringUtf8())
+              .isEqualTo("content 39");
+        });
+  }
+
+  @Test
+  void collectedGarbageLeavesNoTrace() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b>a", "b>root");
+          draw(scene.main.fork("fork"), "x>root");
+          scene.client.deleteBranch("fork");
+          draw(scene.main.fork("other"), "root>y");
+          cut(scene.client.branch("other"), "root", "y");
+          scene.client.deleteBranch("other");
+          scene.awaitStored("all but root's header", 1, key -> true);
+        });
+  }
+
+  @Test
+  void tombstoneStaysWhileItHidesAnInheritedRecord() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          SimBranch fork = scene.main.fork("fork");
+          draw(fork, "root>own");
+          fork.write(
+              tx -> {
+                for (String id : List.of("a", "own")) {
+                  tx.unlink("root", "to", id);
+                  tx.delete(id);
+                }
+              });
+          scene.awaitVersions("own", 0);
+          assertThat(entities(fork)).isEmpty();
+          assertThat(entities(scene.main)).containsExactly("a");
+        });
+  }
+
+  @Test
+  void tombstoneStaysWhileItHidesAVersionThatAForkHolds() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          SimBranch fork = scene.main.fork("fork");
+          draw(scene.main, "root>later");
+          scene.main.write(
+              tx -> {
+                for (String id : List.of("a", "later")) {
+                  tx.unlink("root", "to", id);
+                  tx.delete(id);
+                }
+              });
+          scene.awaitVersions("later", 0);
+          scene.age();
+          assertThat(entities(scene.main)).isEmpty();
+          assertThat(entities(fork)).containsExactly("a");
+          scene.client.deleteBranch("fork");
+          scene.awaitVersions("a", 0);
+        });
+  }
+
+  @Test
+  void tagHoldsItsVersionsUntilItIsDeleted() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          set(scene.main, 1);
+          Tag.Builder tag = Tag.newBuilder().setBranch("main").setName("t");
+          scene.client.call(
+              BranchesGrpc.getCreateTagMethod(), tag.setStamp(set(scene.main, 2)).build());
+          long replaced = set(scene.main, 3);
+          set(scene.main, 4);
+          scene.awaitVersions("a", 4);
+          SimTransaction tagged = scene.main.at(tag.getStamp());
+          assertThat(tagged.number("a", "n")).isEqualTo(2);
+          tagged.rollback();
+          assertThat(ClientError.codeOf(() -> scene.main.at(replaced).get("a")))
+              .isEqualTo(ErrorCode.EXPIRED);
+          scene.cluster.nodes().forEach(SimNode::crash);
+          scene.cluster.nodes().forEach(SimNode::start);
+          scene.cluster.awaitHealthy();
+          scene.client.call(BranchesGrpc.getDeleteTagMethod(), tag.build());
+          scene.awaitVersions("a", 3);
+        });
+  }
+
+  @Test
+  void openSnapshotHoldsTheHorizon() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          set(scene.main, 1);
+          SimTransaction open = scene.main.weak();
+          present(open, "root");
+          set(scene.main, 2);
+          scene.world.sleep(10 * Scene.RETENTION_MILLIS);
+          assertThat(open.number("a", "n")).isOne();
+          open.rollback();
+          scene.awaitVersions("a", 3);
+        });
+  }
+
+  @Test
+  void deletedBranchStaysWhileAForkDescendsFromIt() {
+    Scene.play(
+        scene -> {
+          SimBranch parent = scene.main.fork("parent");
+          draw(parent, "root>a");
+          SimBranch child = parent.fork("child");
+          scene.client.deleteBranch("parent");
+          scene.world.sleep(5 * Scene.RETENTION_MILLIS);
+          assertThat(entities(child)).containsExactly("a");
+          scene.client.deleteBranch("child");
+          scene.awaitVersions("a", 0);
+        });
+  }
+
+  @Test
+  void nightsOfForkingAndDeletingLeaveNothingBehind() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "root>a");
+          for (int night = 0; night < 3; night++) {
+            List<String> names = IntStream.range(0, 30).mapToObj(i -> "s" + i).toList();
+            scene.main.forkMany(names, 0).forEach(fork -> draw(fork, "a>result"));
+            set(scene.main, night);
+            names.forEach(scene.client::deleteBranch);
+            scene.awaitStored("root, a, a link and a prop", 5, key -> true);
+          }
+          scene.world.sleep(6 * 60_000);
+          assertThat(scene.cluster.node(0).gateway().catalog().view().rows(Table.BRANCHES, ""))
+              .hasSize(1);
+        });
+  }
+
+  private static long set(SimBranch branch, long value) {
+    return branch.write(tx -> tx.set("a", Map.of("n", value)));
+  }
+}

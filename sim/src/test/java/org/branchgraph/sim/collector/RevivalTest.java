@@ -1,0 +1,247 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.cut;
+import static org.branchgraph.sim.collector.Scene.draw;
+import static org.branchgraph.sim.collector.Scene.entities;
+import static org.branchgraph.sim.collector.Scene.entitiesAt;
+import static org.branchgraph.sim.collector.Scene.present;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Pass;
+import org.branchgraph.core.collector.fence.Gatekeeper;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/** Garbage that comes back to life at each step of its sweep, and marks that are simply wrong. */
+class RevivalTest {
+  private static final List<String> ALL = List.of("root", "a", "b", "c", "d", "hub");
+
+  @Test
+  void wrongMarkDeletesNothingLiveOrLatelyLive() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a>b", "root>c>d");
+          scene.age();
+          cut(scene.main, "root", "c");
+          assertThat(scene.sweep(scene.main, ALL).getCollected()).isZero();
+          assertThat(scene.sweep(scene.main, List.of("b", "d")).getCollected()).isZero();
+        });
+  }
+
+  @Test
+  void youngRecordInAnInheritedLayerKeepsItsEntity() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a>b");
+          scene.age();
+          cut(scene.main, "root", "a");
+          assertThat(scene.sweep(scene.main.fork("fork"), ALL).getCollected()).isZero();
+        });
+  }
+
+  @Test
+  void linkBehindTheFenceKeepsItsTargetAndAllDownstream() {
+    Scene.play(
+        scene -> {
+          Pass pass = sweepChain(scene, () -> scene.main.write(tx -> tx.link("root", "to", "b")));
+          assertThat(pass.getRescued()).isEqualTo(2);
+          assertThat(entities(scene.main)).containsExactly("b", "c", "hub");
+          scene.awaitStored("flags", 0, key -> Keys.part(Keys.recordKey(key)).isCollectors());
+        });
+  }
+
+  @Test
+  void deletingACondemnedEntityKeepsItsTargetsAndIsNotUndone() {
+    Scene.play(
+        scene -> {
+          sweepChain(scene, () -> scene.main.write(tx -> tx.delete("a")));
+          assertThat(entities(scene.main)).containsExactly("b", "c", "hub");
+        });
+  }
+
+  @Test
+  void forkTakenBehindTheFenceKeepsEverythingAndInheritsNoFlag() {
+    Scene.play(
+        scene -> {
+          sweepChain(scene, () -> scene.main.fork("fork"));
+          SimBranch fork = scene.client.branch("fork");
+          assertThat(entities(scene.main)).containsExactly("hub");
+          fork.write(tx -> tx.link("root", "to", present(tx, "a").getId()));
+          scene.age();
+          scene.collect();
+          assertThat(entities(fork)).containsExactly("a", "b", "c", "hub");
+        });
+  }
+
+  @Test
+  void readBehindTheFenceHoldsTheEntityAndAllDownstream() {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = scene.main.strong();
+          sweepChain(scene, () -> present(tx, "b"));
+          assertThat(scene.collect().getDeferred()).isEqualTo(2);
+          tx.link("root", "to", "c");
+          tx.rollback();
+          assertThat(entities(scene.main)).containsExactly("b", "c", "hub");
+        });
+  }
+
+  @Test
+  void listingIncomingLinksHoldsTheirSources() {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = scene.main.weak();
+          sweepChain(scene, () -> assertThat(tx.linksTo("hub")).hasSize(2));
+          tx.link("root", "to", "c");
+          tx.commit();
+          assertThat(entities(scene.main)).containsExactly("c", "hub");
+        });
+  }
+
+  @Test
+  void readAfterTheSweepFindsAllOfItGoneAndMayUseTheIdsAgain() {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = scene.main.weak();
+          sweepChain(scene, () -> present(tx, "root"));
+          assertThat(tx.get("a")).isNull();
+          assertThat(tx.linksTo("hub")).extracting(Link::getSource).containsExactly("root");
+          tx.create("a", "New", Map.of());
+          tx.link("a", "new", "hub");
+          assertThat(present(tx, "a").getType()).isEqualTo("New");
+          assertThat(tx.linksFrom("a")).extracting(Link::getType).containsExactly("new");
+          tx.commit();
+          assertThat(entities(scene.main)).containsExactly("a", "hub");
+        });
+  }
+
+  @Test
+  void snapshotsFromBeforeTheSweepStayWhole() {
+    Scene.play(
+        scene -> {
+          List<Long> stamps = new ArrayList<>();
+          sweepChain(scene, () -> stamps.add(scene.main.read(SimTransaction::snapshot)));
+          assertThat(entitiesAt(scene.main, stamps.getFirst())).hasSize(4);
+        });
+  }
+
+  @Test
+  void olderTransactionDefersTheSweepAndMeetsNoConflictFromItsFlags() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b", "c");
+          scene.age();
+          SimTransaction tx = scene.main.strong();
+          present(tx, "a");
+          tx.linksTo("b");
+          Pass pass = scene.collect();
+          assertThat(pass.getCollected()).isZero();
+          assertThat(pass.getDeferred()).isEqualTo(3);
+          tx.link("root", "to", "a");
+          tx.commit();
+          assertThat(scene.collect().getCollected()).isOne();
+          assertThat(entities(scene.main)).containsExactly("a", "b");
+        });
+  }
+
+  @Test
+  void transactionsThatOverlapWithoutEndDoNotStarveIt() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b");
+          scene.age();
+          SimTransaction first = scene.main.strong();
+          present(first, "root");
+          assertThat(scene.collect().getDeferred()).isEqualTo(2);
+          present(scene.main.strong(), "root");
+          first.rollback();
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void oldFlagDoesNotCountForAnEntityThatWasLinkedSince() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>hub", "a");
+          scene.age();
+          SimTransaction older = scene.main.strong();
+          present(older, "root");
+          assertThat(scene.sweep(scene.main, List.of("a")).getDeferred()).isOne();
+          older.rollback();
+          scene.main.write(tx -> tx.link("hub", "to", "a"));
+          SimTransaction holder = scene.main.weak();
+          assertThat(holder.linksFrom("hub")).hasSize(1);
+          cut(scene.main, "hub", "a");
+          scene.age();
+          assertThat(scene.sweep(scene.main, List.of("a")).getCollected()).isZero();
+          holder.link("root", "to", "a");
+          holder.commit();
+        });
+  }
+
+  @Test
+  void steadyRescuesAndABusyHubDoNotStarveIt() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>hub");
+          draw(scene.main, IntStream.range(0, 60).mapToObj(i -> i + ">hub").toArray(String[]::new));
+          scene.age();
+          Promise<Done> pass = scene.world.start(scene::collect);
+          for (int i = 0; !pass.isDone(); i++) {
+            String key = "k" + i;
+            scene.main.write(
+                tx -> {
+                  tx.get("7");
+                  tx.link("root", "to", "hub", key, Map.of());
+                });
+          }
+          assertThat(entities(scene.main)).isSubsetOf("7", "hub");
+        });
+  }
+
+  @Test
+  void silentNodeIsPassedOverOnlyWhenItsTransactionsCannotWrite() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "a");
+          scene.age();
+          SimNode remote =
+              scene.cluster.node(0).equals(scene.cluster.leaderOf(1))
+                  ? scene.cluster.node(1)
+                  : scene.cluster.node(0);
+          SimTransaction tx = scene.cluster.client(remote).branch("main").weak();
+          present(tx, "a");
+          scene.cluster.isolate(List.of(remote));
+          Scene others = scene.without(remote);
+          assertThat(others.collect().getDeferred()).isOne();
+          scene.world.sleep(Gatekeeper.LEASE_MILLIS + 40_000);
+          others.collect();
+          assertThat(entities(others.main)).isEmpty();
+          scene.world.network().heal();
+          scene.cluster.awaitHealthy();
+          tx.set("root", Map.of("saw", "a"));
+          assertThat(ClientError.codeOf(tx::commit)).isIn(ErrorCode.UNAVAILABLE, ErrorCode.EXPIRED);
+        });
+  }
+
+  private static Pass sweepChain(Scene scene, Runnable behindFence) {
+    draw(scene.main, "root>hub", "a>b>c>hub");
+    scene.age();
+    return scene.sweep(scene.cluster.node(0), scene.main, List.of("a", "b", "c"), behindFence);
+  }
+}
