@@ -57,6 +57,8 @@ final class Spool {
   }
 
   void install(SnapshotMeta mark, long appliedIndex, List<KeyRange> replaced) throws IOException {
+    // A load that is finished after a crash must not land in a store that forgot what came before.
+    host.store().flush();
     ledger.update(
         state ->
             state

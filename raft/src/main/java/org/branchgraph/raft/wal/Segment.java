@@ -1,6 +1,6 @@
 package org.branchgraph.raft.wal;
 
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,38 +13,57 @@ import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import org.branchgraph.raft.DamagedLogException;
 
-/** One open file of the log. */
-record Segment(Path path, FileChannel file, int salt) {
+/**
+ * One open file of the log.
+ *
+ * @param prepared whether this process laid the file out, which makes it worth using again
+ */
+record Segment(Path path, FileChannel file, int salt, boolean prepared) {
   static final int BYTES = 8 << 20;
   static final int HEADER_BYTES = 16;
   static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x4247574c;
-  private static final int ZEROS_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 4096;
   private static final SecureRandom SALTS = new SecureRandom();
 
+  /** A new segment that grows as it is written, for when there is no time to prepare one. */
+  static Segment sparse(Path path) throws IOException {
+    return begin(path, FileChannel.open(path, CREATE_NEW, READ, WRITE), false);
+  }
+
   /**
-   * Makes a new or used file an empty segment.
-   *
-   * @param fill whether to write all its blocks now, so that later syncs change no metadata
+   * A new segment with all its blocks written, so that a sync changes no metadata. They are written
+   * a page at a time: Linux caches a larger write as one unit, and every sync would dirty all of
+   * it.
    */
-  static Segment blank(Path path, boolean fill) throws IOException {
-    FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
-    for (long at = file.size(); fill && at < BYTES; at += ZEROS_BYTES) {
-      Disk.write(file, at, ByteBuffer.allocate(ZEROS_BYTES));
+  static Segment prepared(Path path) throws IOException {
+    FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+    ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
+    for (int at = 0; at < BYTES; at += PAGE_BYTES) {
+      Disk.write(file, at, page.clear());
     }
+    return begin(path, file, true);
+  }
+
+  /** The same file, as an empty segment. */
+  Segment emptied() throws IOException {
+    return begin(path, file, prepared);
+  }
+
+  private static Segment begin(Path path, FileChannel file, boolean prepared) throws IOException {
     int salt = SALTS.nextInt() | 1;
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(salt);
     header.putInt(Disk.checksum(header.array(), 0, header.position()));
     Disk.write(file, 0, header.flip());
     file.force(true);
-    return new Segment(path, file, salt);
+    return new Segment(path, file, salt, prepared);
   }
 
   static Segment open(Path path) throws IOException {
     FileChannel file = FileChannel.open(path, READ, WRITE);
     try {
-      return new Segment(path, file, saltIn(Disk.read(file, 0, HEADER_BYTES), path));
+      return new Segment(path, file, saltIn(Disk.read(file, 0, HEADER_BYTES), path), false);
     } catch (IOException e) {
       file.close();
       throw e;
@@ -70,6 +89,6 @@ record Segment(Path path, FileChannel file, int salt) {
   Segment moveTo(Path target) throws IOException {
     Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
     Disk.syncFolder(target.toAbsolutePath().resolveSibling("."));
-    return new Segment(target, file, salt);
+    return new Segment(target, file, salt, prepared);
   }
 }

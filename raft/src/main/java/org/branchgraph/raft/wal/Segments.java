@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The log's files: numbered segments in use, and spares that are ready to be the next. */
 final class Segments implements Closeable {
-  private static final int SPARES_MAX = 8;
+  private static final int SPARES_MAX = 16;
   private static final String IN_USE = ".wal";
   private static final String SPARE = ".spare";
 
@@ -34,7 +34,7 @@ final class Segments implements Closeable {
         if (name.matches("[0-9]{10}\\" + IN_USE)) {
           inUse.put(Integer.parseInt(name, 0, 10, 10), Segment.open(path));
         } else if (name.endsWith(SPARE)) {
-          spares.add(Segment.blank(path, true));
+          Files.delete(path);
         }
       }
     }
@@ -49,7 +49,7 @@ final class Segments implements Closeable {
     Segment segment = inUse.get(number);
     if (segment == null) {
       Segment spare = spares.poll();
-      segment = spare == null ? Segment.blank(sparePath(), false) : spare;
+      segment = spare == null ? Segment.sparse(sparePath()) : spare;
       segment = segment.moveTo(folder.resolve("%010d%s".formatted(number, IN_USE)));
       inUse.put(number, segment);
     }
@@ -58,7 +58,7 @@ final class Segments implements Closeable {
 
   void prepareSpare() throws IOException {
     if (spares.isEmpty()) {
-      spares.add(Segment.blank(sparePath(), true));
+      spares.add(Segment.prepared(sparePath()));
     }
   }
 
@@ -67,10 +67,10 @@ final class Segments implements Closeable {
     NavigableMap<Integer, Segment> released = inUse.headMap(number, false);
     for (var old = released.pollFirstEntry(); old != null; old = released.pollFirstEntry()) {
       Segment spare = old.getValue().moveTo(sparePath());
-      spare.file().close();
-      if (spares.size() < SPARES_MAX) {
-        spares.add(Segment.blank(spare.path(), false));
+      if (spare.prepared() && spares.size() < SPARES_MAX) {
+        spares.add(spare.emptied());
       } else {
+        spare.file().close();
         Files.delete(spare.path());
       }
     }
