@@ -15,9 +15,9 @@ import org.branchgraph.client.Database;
 
 /** Runs the mix on one generation of scenarios, a period at a time. */
 final class Traffic {
-  private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long LOSS_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int OPERATIONS_PER_DRIVER = 60_000;
+  private static final int OPERATIONS_PER_DRIVER = 100_000;
   private static final int IN_FLIGHT_MAX = 500_000;
   private static final Duration CHURN_LIFE = Duration.ofMillis(500);
 

@@ -52,7 +52,8 @@ final class Disks {
 
   private static boolean holdsData(Path file) {
     String name = file.getFileName().toString();
-    boolean isText = name.startsWith("LOG") || name.startsWith("OPTIONS");
-    return Files.isRegularFile(file) && !isText && file.toFile().length() >= FILE_BYTES_MIN;
+    boolean isUnused =
+        name.startsWith("LOG") || name.startsWith("OPTIONS") || name.endsWith(".spare");
+    return Files.isRegularFile(file) && !isUnused && file.toFile().length() >= FILE_BYTES_MIN;
   }
 }
