@@ -12,6 +12,11 @@ final class AtOption {
       description = "A stamp, a tag, or an ISO 8601 time with a zone. Default: now.")
   private @Nullable String when;
 
+  /** For calls that take 0 as now. */
+  long givenOn(Branch branch) {
+    return when == null ? 0 : branch.stampOf(when);
+  }
+
   long stampOn(Branch branch) {
     return when == null ? branch.latestStamp() : branch.stampOf(when);
   }

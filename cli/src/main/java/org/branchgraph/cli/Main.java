@@ -23,8 +23,12 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       NodeCommand.class,
       CertsCommand.class,
+      RetireCommand.class,
+      TokenCommand.class,
       CommandLine.HelpCommand.class,
       // Working with graphs.
+      BranchCommand.class,
+      TagCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       GetCommand.class,

@@ -87,12 +87,18 @@ public final class Credentials {
 
     String ca =
         nodes.getFirst().isLoopback()
-            ? null
+            ? ""
             : Files.readString(authority.resolve(Certificates.AUTHORITY));
-    var client = new ClientJson(nodes.stream().map(Address::forClients).toList(), token, ca);
+    List<String> addresses = nodes.stream().map(Address::forClients).toList();
+    writeClientJson(dir.resolve("client.json"), addresses, token, ca);
+  }
+
+  /** Creates the file, for its owner only. The authority is empty for a cluster without TLS. */
+  public static void writeClientJson(Path file, List<String> nodes, String token, String ca)
+      throws IOException {
+    var client = new ClientJson(nodes, token, ca.isEmpty() ? null : ca);
     writeSecret(
-        dir.resolve("client.json"),
-        new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(client));
+        file, new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(client));
   }
 
   private static void writeSecret(Path file, String text) throws IOException {

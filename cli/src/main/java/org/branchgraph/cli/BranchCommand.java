@@ -1,0 +1,171 @@
+package org.branchgraph.cli;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code branch} commands. */
+@Command(
+    name = "branch",
+    description = "List, fork, delete and protect branches.",
+    subcommands = {
+      BranchCommand.ListAll.class,
+      BranchCommand.Fork.class,
+      BranchCommand.Delete.class,
+      BranchCommand.Undelete.class,
+      BranchCommand.TimeToLive.class,
+      BranchCommand.Protect.class
+    })
+final class BranchCommand {
+  record Row(
+      String name,
+      @Nullable String parent,
+      long forkedAt,
+      boolean mirror,
+      List<String> writers,
+      @Nullable String expires) {
+
+    static Row of(Branch branch) {
+      BranchInfo info = branch.info();
+      long expires = info.getExpiresUnixMillis();
+      return new Row(
+          branch.name(),
+          branch.parent().orElse(null),
+          branch.forkedAt(),
+          info.getMirror(),
+          info.getWritersList(),
+          expires == 0 ? null : Instant.ofEpochSecond(expires / 1000).toString());
+    }
+
+    String notes() {
+      List<String> notes = new ArrayList<>();
+      if (mirror) {
+        notes.add("mirror");
+      }
+      if (!writers.isEmpty()) {
+        notes.add("written only by " + String.join(", ", writers));
+      }
+      if (expires != null) {
+        notes.add("expires " + expires);
+      }
+      return String.join("; ", notes);
+    }
+  }
+
+  @Command(name = "list", description = "List the branches, by name.")
+  static final class ListAll extends ClientCommand {
+    @Override
+    void run(Database db) {
+      List<Row> rows = db.branches().stream().map(Row::of).toList();
+      var table = new TextTable("NAME", "PARENT", "FORKED AT", "NOTES");
+      for (Row row : rows) {
+        Object forkedAt = row.forkedAt() == 0 ? "-" : row.forkedAt();
+        table.row(row.name(), Objects.requireNonNullElse(row.parent(), "-"), forkedAt, row.notes());
+      }
+      output.result(Map.of("branches", rows), table.toString());
+    }
+  }
+
+  @Command(name = "fork", description = "Fork a branch. Several forks are all made at one stamp.")
+  static final class Fork extends ClientCommand {
+    record Forked(List<String> names, String parent, long forkedAt) {}
+
+    @Parameters(paramLabel = "NAME", arity = "1..*", description = "The new branches.")
+    private List<String> names;
+
+    @Option(names = "--from", paramLabel = "B", description = "The parent. Default: main.")
+    private String from = "main";
+
+    @Mixin private AtOption at;
+
+    @Option(names = "--ttl", description = "Delete them after this long, such as 36h.")
+    private Duration ttl = Duration.ZERO;
+
+    @Override
+    void run(Database db) {
+      Branch parent = db.branch(from);
+      long stamp = parent.forkMany(names, at.givenOn(parent), ttl).getFirst().forkedAt();
+      String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
+      output.result(
+          new Forked(names, from, stamp), "Forked %s from %s at %d.".formatted(what, from, stamp));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete a branch. Its forks are unharmed.")
+  static final class Delete extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @Override
+    void run(Database db) {
+      db.deleteBranch(name);
+      output.result(
+          Map.of("deleted", name),
+          "Deleted %s. Within retention, `branch undelete` brings it back.".formatted(name));
+    }
+  }
+
+  @Command(name = "undelete", description = "Bring back a branch deleted within retention.")
+  static final class Undelete extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @Override
+    void run(Database db) {
+      output.result(Row.of(db.undeleteBranch(name)), name + " is back.");
+    }
+  }
+
+  @Command(name = "ttl", description = "Have a branch deleted after some time.")
+  static final class TimeToLive extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @Parameters(index = "1", paramLabel = "TIME", description = "From now, such as 36h; or never.")
+    private String time;
+
+    @Override
+    void run(Database db) {
+      db.branch(name).setTimeToLive(time.equals("never") ? Duration.ZERO : Durations.parse(time));
+      Row row = Row.of(db.branch(name));
+      output.result(
+          row, name + " expires " + Objects.requireNonNullElse(row.expires(), "never") + ".");
+    }
+  }
+
+  @Command(name = "protect", description = "Let only some users write a branch. For admins.")
+  static final class Protect extends ClientCommand {
+    static final class Writers {
+      @Option(names = "--writers", split = ",", paramLabel = "USER", description = "Who may write.")
+      private List<String> users = new ArrayList<>();
+
+      @Option(names = "--lift", description = "Let every writer write it again.")
+      private boolean lift;
+    }
+
+    @Parameters(paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @ArgGroup(multiplicity = "1")
+    private Writers writers;
+
+    @Override
+    void run(Database db) {
+      db.branch(name).protect(writers.users);
+      String who = writers.lift ? "any writer" : "only " + String.join(", ", writers.users);
+      output.result(Row.of(db.branch(name)), "From now on, %s may write %s.".formatted(who, name));
+    }
+  }
+}
