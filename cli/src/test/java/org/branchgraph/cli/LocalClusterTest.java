@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -52,7 +53,9 @@ class LocalClusterTest {
     assertThat(up()).as("a second up changes nothing").isEqualTo(first);
 
     assertThat(Cli.json("down", "--dir", dir).get("stopped").asInt()).isEqualTo(3);
-    assertThat(Files.readString(cluster.node(0).log())).contains("Stopped");
+    for (LocalNode node : cluster.nodes()) {
+      assertThat(Files.readString(node.log())).contains("Stopped").doesNotContain("Halting");
+    }
     up();
     write(cluster);
 
@@ -95,6 +98,29 @@ class LocalClusterTest {
   }
 
   @Test
+  void aRollingRestartFailsNoCall() {
+    up("--port", port);
+    LocalCluster cluster = LocalCluster.open(dir);
+    CompletableFuture<Void> restarts =
+        CompletableFuture.runAsync(
+            () -> {
+              for (LocalNode node : cluster.nodes()) {
+                node.stop();
+                up();
+                cluster.awaitHealthy(PATIENCE);
+              }
+            });
+    try (Database db = cluster.connect()) {
+      while (!restarts.isDone()) {
+        write(db, 4);
+      }
+    } finally {
+      restarts.join();
+    }
+    assertAllThere(cluster, cluster.node(0));
+  }
+
+  @Test
   void explainsATakenPortAndLetsTheNextTryDiffer() throws IOException {
     try (var taken = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
       Cli refused = Cli.run("up", "--dir", dir, "--nodes", 1, "--port", port);
@@ -104,6 +130,8 @@ class LocalClusterTest {
     }
     write(LocalCluster.open(dir));
     assertThat(Cli.run("up", "--dir", dir, "--port", port).err()).contains("cannot change");
+    LocalCluster.open(dir).node(0).wipe();
+    assertThat(Cli.run("up", "--dir", dir).err()).contains("folder in", "is gone");
   }
 
   @Test
@@ -133,18 +161,22 @@ class LocalClusterTest {
 
   /** Enough entities to reach every shard. */
   private void write(LocalCluster cluster) {
-    List<String> ids =
-        Stream.iterate(written.size(), i -> i + 1).limit(50).map(i -> "e" + i).toList();
     try (Database db =
         Database.connect(Config.load(cluster.clientConfig()).withTimeout(PATIENCE))) {
-      db.branch("main")
-          .run(
-              Isolation.STRONG,
-              tx -> {
-                ids.forEach(id -> tx.create(id, "Reach", Map.of()));
-                return null;
-              });
+      write(db, 50);
     }
+  }
+
+  private void write(Database db, int count) {
+    List<String> ids =
+        Stream.iterate(written.size(), i -> i + 1).limit(count).map(i -> "e" + i).toList();
+    db.branch("main")
+        .run(
+            Isolation.STRONG,
+            tx -> {
+              ids.forEach(id -> tx.create(id, "Reach", Map.of()));
+              return null;
+            });
     written.addAll(ids);
   }
 

@@ -167,6 +167,10 @@ public final class LocalCluster implements AutoCloseable {
     if (isNew) {
       prepareFolder();
     }
+    checkArgument(
+        Files.exists(layout.founding()) || spec.site() != null || anyNodeHasData(),
+        "every node's folder in %s is gone; put them back, or delete it to make a new cluster",
+        dir());
     Readiness readiness = new Readiness(launcher().admin());
     Layout.replace(layout.spec(), spec.toJson());
     Files.createDirectories(layout.logs());
@@ -184,13 +188,15 @@ public final class LocalCluster implements AutoCloseable {
 
   private void prepareFolder() throws IOException {
     checkArgument(
-        nodes.stream().allMatch(node -> isEmpty(node.dir()))
-            && !Files.exists(layout.clientConfig())
-            && isEmpty(layout.credentials()),
+        !anyNodeHasData() && !Files.exists(layout.clientConfig()) && isEmpty(layout.credentials()),
         "%s has a cluster's files but no cluster.json; name a new folder",
         dir());
     launcher().ensureCredentials();
     Layout.replace(layout.founding(), "");
+  }
+
+  private boolean anyNodeHasData() {
+    return nodes.stream().anyMatch(node -> !isEmpty(node.dir()));
   }
 
   private void awaitServing(List<LocalNode> started, Readiness readiness) throws IOException {

@@ -147,7 +147,7 @@ public final class NodeProcess {
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       LOG.warn("Stopping without a full hand-over: {}", e.toString());
     }
-    clients.close();
+    clients.disconnect();
     // From here on a stop is a crash. The flush only spares the next start from replaying the log.
     store.flush();
     LOG.info("Stopped");

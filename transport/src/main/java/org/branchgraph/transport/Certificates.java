@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.Writer;
@@ -20,11 +21,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.Set;
 import java.util.UUID;
@@ -101,14 +107,20 @@ public final class Certificates {
 
   public static Certificates load(Path nodeFolder) throws IOException {
     File authority = existing(nodeFolder.resolve(AUTHORITY));
-    File node = existing(nodeFolder.resolve(NODE));
-    File key = existing(nodeFolder.resolve(NODE_KEY));
     try {
+      // Given the files, Netty would load all of Bouncy Castle to read the key, at every start.
+      X509Certificate node =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(der(nodeFolder.resolve(NODE))));
+      PrivateKey key =
+          KeyFactory.getInstance("EC")
+              .generatePrivate(new PKCS8EncodedKeySpec(der(nodeFolder.resolve(NODE_KEY))));
       return new Certificates(
           trusting(
-              authority, SslContextBuilder.forServer(node, key).clientAuth(ClientAuth.REQUIRE)),
-          trusting(authority, SslContextBuilder.forClient().keyManager(node, key)));
-    } catch (IllegalArgumentException e) {
+              authority, SslContextBuilder.forServer(key, node).clientAuth(ClientAuth.REQUIRE)),
+          trusting(authority, SslContextBuilder.forClient().keyManager(key, node)));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("unusable certificates in " + nodeFolder + ": " + e.getMessage(), e);
     }
   }
@@ -170,6 +182,11 @@ public final class Certificates {
   private static GeneralName hostName(String host) {
     boolean numeric = InetAddresses.isInetAddress(host);
     return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  private static byte[] der(Path pem) throws IOException {
+    String text = Files.readString(existing(pem).toPath());
+    return Base64.getMimeDecoder().decode(text.replaceAll("-----.*?-----", ""));
   }
 
   private static File existing(Path file) throws NoSuchFileException {

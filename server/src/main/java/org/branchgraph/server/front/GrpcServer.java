@@ -134,10 +134,15 @@ public final class GrpcServer implements AutoCloseable {
     return frontends.get(Math.floorMod(turn.getAndIncrement(), frontends.size()));
   }
 
-  /** Cuts off the calls that are still under way. */
+  /** Stops listening, and cuts off the calls that are still under way. */
+  public void disconnect() {
+    server.shutdownNow();
+  }
+
+  /** Also ends the network threads, after which no lane may answer a call. */
   @Override
   public void close() {
-    server.shutdownNow();
+    disconnect();
     loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 }
