@@ -4,9 +4,10 @@ import static org.branchgraph.files.BadValue.quote;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import org.branchgraph.api.Value;
 import org.branchgraph.api.ValueList;
@@ -17,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class DelimitedFile {
   private static final Pattern LIST_SEPARATOR = Pattern.compile("(?<!\\\\);");
 
+  private static final Pattern POINT_ZERO = Pattern.compile("-?\\d+\\.0");
+  private static final Set<String> TOTALS = Set.of("Total", "TOTAL", "Grand Total");
+
+  private interface LineAction {
+    /** Returns whether to go on. */
+    boolean accept(List<String> cells, long line);
+  }
+
   private final InputFile file;
   private final ImportOptions options;
   private final Layout layout;
@@ -24,6 +33,9 @@ final class DelimitedFile {
 
   /** For each column whose type is inferred. */
   private final @Nullable Survey[] surveys;
+
+  private final BitSet pointZero = new BitSet();
+  private @Nullable Row lastRow;
 
   DelimitedFile(InputFile file) throws IOException {
     this.file = file;
@@ -47,7 +59,42 @@ final class DelimitedFile {
       columns.set(0, columns.getFirst().as(Role.IGNORED));
     }
     inferTypes(notes);
-    forEachLine((cells, line) -> rows.accept(row(cells, line)));
+    findPointZeroIds(notes);
+    forEachLine(
+        (cells, line) -> {
+          lastRow = row(cells, line);
+          rows.accept(lastRow);
+          return true;
+        });
+    if (lastRow != null && lastRow.id != null && TOTALS.contains(lastRow.id)) {
+      throw file.error(
+          lastRow.line,
+          "this looks like a row of totals; remove it, or move it up if it is an entity");
+    }
+  }
+
+  /** A data frame writes whole numbers as 17.0 once their column has a gap. The id is still 17. */
+  private void findPointZeroIds(Consumer<String> notes) throws IOException {
+    for (int i = 0; i < columns.size(); i++) {
+      Role role = columns.get(i).role();
+      boolean ids = role == Role.ID || role == Role.SOURCE || role == Role.TARGET;
+      pointZero.set(i, ids && !options.textColumns.contains(layout.titles().get(i)));
+    }
+    var filled = new BitSet();
+    forEachLine(
+        (cells, line) -> {
+          for (int i = -1; (i = pointZero.nextSetBit(i + 1)) >= 0 && i < cells.size(); ) {
+            if (!cells.get(i).isEmpty() && !options.nulls.contains(cells.get(i))) {
+              filled.set(i);
+              pointZero.set(i, POINT_ZERO.matcher(cells.get(i)).matches());
+            }
+          }
+          return !pointZero.isEmpty();
+        });
+    pointZero.and(filled);
+    pointZero.stream()
+        .mapToObj(i -> "the ids in column " + quote(layout.titles().get(i)) + " lose their '.0'")
+        .forEach(notes);
   }
 
   private void inferTypes(Consumer<String> notes) throws IOException {
@@ -70,7 +117,7 @@ final class DelimitedFile {
     }
   }
 
-  private void survey(List<String> cells, long line) {
+  private boolean survey(List<String> cells, long line) {
     for (int i = 0; i < Math.min(surveys.length, cells.size()); i++) {
       Survey survey = surveys[i];
       String cell = cells.get(i);
@@ -78,6 +125,7 @@ final class DelimitedFile {
         survey.add(cell, line);
       }
     }
+    return true;
   }
 
   private void review(String column, Survey survey, Consumer<String> notes) {
@@ -99,7 +147,7 @@ final class DelimitedFile {
     }
   }
 
-  private void forEachLine(ObjLongConsumer<List<String>> action) throws IOException {
+  private void forEachLine(LineAction action) throws IOException {
     int needed = options.header ? Cells.width(layout.titles()) : columns.size();
     try (var lines = new Cells(file, layout.delimiter())) {
       for (List<String> cells; (cells = lines.next()) != null; ) {
@@ -114,7 +162,9 @@ final class DelimitedFile {
                     + " that are no part of the table",
                 cells.size(), layout.line(), needed);
           }
-          action.accept(cells, lines.line());
+          if (!action.accept(cells, lines.line())) {
+            return;
+          }
         } catch (BadValue e) {
           throw file.error(lines.line(), e.cause());
         }
@@ -131,7 +181,8 @@ final class DelimitedFile {
         continue;
       }
       if (column.role() != Role.PROP) {
-        row.setName(column, cell, options.nulls);
+        boolean shorten = pointZero.get(i) && !options.nulls.contains(cell);
+        row.setName(column, shorten ? cell.substring(0, cell.length() - 2) : cell, options.nulls);
       } else if (!Row.isNullProp(cell, options.nulls)) {
         addProp(row, column, cell, surveys[i] != null);
       }

@@ -23,6 +23,7 @@ import java.util.zip.ZipException;
 /** A file to import, in whichever format it has. */
 record InputFile(Path path, Kind kind, ImportOptions options) {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
+  private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   /** Hands over the rows, and notes on how the file was understood. */
@@ -47,10 +48,13 @@ record InputFile(Path path, Kind kind, ImportOptions options) {
       ParquetFile.read(this, rows);
     } else if (startsWith("PK\3\4")) {
       throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
-    } else if (JSON_START.matcher(beginning(200)).lookingAt()) {
+    } else if (JSON_NAME.matcher(path.toString()).find()
+        || JSON_START.matcher(beginning(200)).lookingAt()) {
       JsonLinesFile.read(this, rows);
     } else if (!beginning(1 << 16).isBlank()) {
       new DelimitedFile(this).read(rows, notes);
+    } else {
+      notes.accept("it is empty");
     }
   }
 

@@ -72,13 +72,25 @@ record Layout(char delimiter, long line, List<String> titles, int fit) {
         // header.
         boolean title = Cells.width(cells) == 1 && cells.size() > 2;
         tables.add(new Layout(delimiter, lines.get(i).number(), cells, title ? 0 : fit));
-      } else if (!cells.getFirst().startsWith("#") && !cells.getFirst().startsWith("sep=")) {
-        // Nothing tells a title from a damaged first row, so the table begins at once.
+      } else if (!isPreamble(cells, lines.getLast().cells())) {
         return List.of(
             new Layout(delimiter, lines.get(i).number(), Header.numbers(cells.size()), fit));
       }
     }
     return tables;
+  }
+
+  /**
+   * Without a header, a line may be a damaged row, so it is passed over only if it clearly is none.
+   */
+  private static boolean isPreamble(List<String> cells, List<String> laterRow) {
+    String first = cells.getFirst();
+    boolean wordsAboveNumbers =
+        Cells.width(cells) == 1
+            && Cells.width(laterRow) > 1
+            && !CellType.isNumber(first)
+            && CellType.isNumber(laterRow.getFirst());
+    return wordsAboveNumbers || first.startsWith("# ") || first.startsWith("sep=");
   }
 
   private static List<Line> sample(InputFile file, char delimiter) throws IOException {

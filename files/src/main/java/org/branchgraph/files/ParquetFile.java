@@ -15,6 +15,8 @@ import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.branchgraph.api.Value;
 import org.branchgraph.api.ValueList;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class ParquetFile {
   /** Where pandas keeps a data frame's row numbers. */
   private static final String PANDAS_INDEX = "__index_level_0__";
+
+  /** The library announces itself on standard error. A logger keeps its level only while held. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
 
   private ParquetFile() {}
 

@@ -18,7 +18,7 @@ final class Survey {
   private static final Pattern COMMA_NUMBER = Pattern.compile("-?\\d+,\\d+([eE][-+]?\\d+)?");
   private static final Pattern THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}([,.]\\d{3})+");
   private static final Pattern GROUPED =
-      Pattern.compile("-?[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?|-?[1-9]\\d{0,2}(\\.\\d{3})+,\\d+");
+      Pattern.compile("-?[1-9]\\d{0,2}([,.'\u00A0\u202F]\\d{3})+([,.]\\d+)?");
   private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d[eE][-+]?\\d{1,3}");
   private static final long EXACT_IN_A_DOUBLE = 1L << 53;
 

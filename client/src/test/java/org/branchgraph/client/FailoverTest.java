@@ -1,0 +1,188 @@
+package org.branchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.branchgraph.client.ScriptedNode.CRASH;
+import static org.branchgraph.client.ScriptedNode.FREEZE;
+import static org.branchgraph.client.ScriptedNode.committed;
+import static org.branchgraph.client.ScriptedNode.problem;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Entities;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Found;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Resolve;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+  private ScriptedNode first;
+  private ScriptedNode second;
+  private Database db;
+  private Branch branch;
+
+  @BeforeEach
+  void start() throws IOException {
+    first = new ScriptedNode();
+    second = new ScriptedNode();
+    connect(Config.of(List.of(first.address(), second.address()), "t"));
+    // The first connection of a process is slow enough to look like a frozen node.
+    while (first.commits().isEmpty()) {
+      write();
+    }
+    first.received.clear();
+    second.received.clear();
+  }
+
+  @AfterEach
+  void stop() {
+    db.close();
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void aWriteIsOneRequestAndCarriesTheLastStamp() {
+    first.script = request -> committed(7);
+    write();
+    write();
+    assertThat(first.received)
+        .hasSize(2)
+        .allMatch(request -> request.hasBegin() && request.hasCommit());
+    assertThat(first.received.get(1).getBegin().getOwnLast()).isEqualTo(7);
+  }
+
+  @Test
+  void aLostReplyIsResolvedElsewhereAndNeverSentAgain() {
+    first.script = request -> CRASH;
+    second.script = request -> committed(9);
+    assertThat(write()).isEqualTo(9);
+    Resolve question = second.received.get(0).getResolve();
+    assertThat(question.getId()).isEqualTo(first.commits().get(0).getCommit().getId());
+    assertThat(question.getId().getSent()).isEqualTo(42);
+    assertThat(question.getAnchor()).isEqualTo("a");
+    assertThat(second.commits()).isEmpty();
+  }
+
+  @Test
+  void aWriteThatAFrozenNodeNeverCommittedIsTriedUnderANewId() {
+    first.script = request -> FREEZE;
+    second.script = request -> committed(request.hasResolve() ? 0 : 5);
+    assertThat(write()).isEqualTo(5);
+    assertThat(second.received.get(0).hasResolve()).isTrue();
+    assertThat(second.commits().get(0).getCommit().getId().getSequence())
+        .isNotEqualTo(first.commits().get(0).getCommit().getId().getSequence());
+  }
+
+  @Test
+  void aTransactionThatHasReadIsNotReplayed() {
+    first.script = request -> request.hasCommit() ? CRASH : nothingFound();
+    second.script = request -> committed(0);
+    Transaction tx = branch.transaction(Isolation.STRONG);
+    tx.get("a");
+    tx.delete("b");
+    assertThatThrownBy(tx::commit).isInstanceOf(UnavailableException.class);
+    assertThat(second.received).allMatch(Request::hasResolve);
+  }
+
+  @Test
+  void anUnknownOutcomeCanBeResolvedLater() {
+    db.close();
+    connect(db.config().withNodes(List.of(first.address())).withTimeout(Duration.ofSeconds(3)));
+    first.script =
+        request -> problem(request.hasCommit() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE);
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, this::write);
+    first.script = request -> committed(3);
+    assertThat(unknown.resolve()).hasValue(3);
+    assertThat(first.commits()).hasSize(1);
+  }
+
+  @Test
+  void aFirstReadMovesWithItsEdits() {
+    first.script = request -> CRASH;
+    second.script = request -> nothingFound();
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    tx.delete("a");
+    assertThat(tx.get("a")).isEmpty();
+    assertThat(second.received.get(0).getEdits(0).getDelete()).isEqualTo("a");
+  }
+
+  @Test
+  void hintsAreFollowedUnlessTheNodesWereGiven() {
+    first.script = request -> committed(1).setBetterNode(second.address());
+    write();
+    write();
+    assertThat(second.commits()).hasSize(1);
+    db.close();
+    connect(db.config().withNodes(List.of(first.address())));
+    write();
+    write();
+    assertThat(second.commits()).hasSize(1);
+  }
+
+  @Test
+  void newTransactionsLeaveADrainingNode() {
+    first.draining = true;
+    write();
+    write();
+    assertThat(first.commits()).hasSize(1);
+    assertThat(second.commits()).hasSize(1);
+  }
+
+  @Test
+  void runCountsItsRetries() {
+    first.script =
+        request -> request.getBegin().getRetries() < 6 ? problem(ErrorCode.CONFLICT) : committed(1);
+    CompletableFuture<String> result =
+        branch.runAsync(
+            Isolation.STRONG, tx -> CompletableFuture.completedFuture(tx.link("a", "t", "b")));
+    assertThat(result.join()).isEqualTo(first.commits().get(6).getEdits(0).getLink().getKey());
+  }
+
+  @Test
+  void largeEditsGoInPieces() {
+    first.script = request -> request.hasCommit() ? committed(1) : Reply.newBuilder();
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    List.of("a", "b", "c").forEach(id -> tx.setContent(id, ByteString.copyFrom(new byte[3 << 20])));
+    tx.commit();
+    assertThat(first.received).extracting(Request::getEditsCount).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void badValuesAreRefusedAtTheCall() {
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    for (Object bad : List.of(BigInteger.TWO.pow(63), List.of(List.of(1)), "\uD800", Map.of())) {
+      assertThatThrownBy(() -> tx.set("a", Map.of("x", bad)))
+          .isInstanceOf(InvalidArgumentException.class);
+    }
+    assertThatThrownBy(() -> tx.get("\uDC00x")).isInstanceOf(InvalidArgumentException.class);
+  }
+
+  private void connect(Config config) {
+    db = Database.connect(config);
+    branch = db.branch(BranchInfo.newBuilder().setId(1).setBestNode(first.address()).build());
+  }
+
+  private long write() {
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    tx.set("a", Map.of("n", 1));
+    return tx.commit();
+  }
+
+  private static Reply.Builder nothingFound() {
+    return Reply.newBuilder()
+        .setSnapshot(1)
+        .setEntities(Entities.newBuilder().addFound(Found.getDefaultInstance()));
+  }
+}
