@@ -1,0 +1,67 @@
+"""A local cluster of real node processes."""
+
+import json
+import os
+import random
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import branchgraph
+
+T = TypeVar("T")
+
+LAUNCHER = Path(__file__).parents[3] / "branchgraph"
+NODES = 3
+
+
+class Cluster:
+    def __init__(self, folder: Path, *options: str) -> None:
+        self.folder = folder
+        self.config = folder / "client.json"
+        self.nodes: list[dict[str, Any]] = []
+        self.up("--port", str(_free_ports(10 * NODES)), *options)
+
+    def up(self, *options: str) -> None:
+        self.nodes = self._command("up", "--dir", str(self.folder), *options)["nodes"]
+
+    def down(self) -> None:
+        self._command("down", "--dir", str(self.folder))
+
+    def signal(self, number: int, *indexes: int) -> None:
+        for index in indexes:
+            os.kill(self.nodes[index]["pid"], number)
+
+    def connect(self, node: int | None = None, timeout: float = 30) -> branchgraph.Database:
+        only = None if node is None else [self.nodes[node]["address"]]
+        return branchgraph.connect(self.config, nodes=only, timeout=timeout)
+
+    def _command(self, *arguments: str) -> Any:
+        # `up` notes the last cluster there, which is no business of a test's.
+        environment = {**os.environ, "XDG_STATE_HOME": str(self.folder.parent)}
+        command = [str(LAUNCHER), *arguments, "--json"]
+        return json.loads(subprocess.check_output(command, env=environment))
+
+
+def eventually(attempt: Callable[[], T], *passing: type[Exception]) -> T:
+    """Repeats a call for up to a minute, while it raises one of the errors given."""
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        with suppress(*passing):
+            return attempt()
+        time.sleep(0.05)
+    return attempt()
+
+
+def _free_ports(count: int) -> int:
+    lowest, highest = map(int, os.environ.get("BRANCHGRAPH_PORTS", "10000-19999").split("-"))
+    while True:
+        first = random.randrange(lowest, highest - count)
+        with suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first

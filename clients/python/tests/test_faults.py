@@ -1,0 +1,86 @@
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from threading import Event
+
+import pytest
+from cluster import Cluster, eventually
+from reading import props
+
+from branchgraph import Branch, OutcomeUnknown, Unavailable
+
+
+@contextmanager
+def frozen(cluster: Cluster, *nodes: int) -> Iterator[None]:
+    cluster.signal(signal.SIGSTOP, *nodes)
+    try:
+        yield
+    finally:
+        cluster.signal(signal.SIGCONT, *nodes)
+
+
+def count(branch: Branch) -> None:
+    branch.run(lambda tx: tx.add("a", {"flow": 1}), "weak")
+
+
+def test_every_commit_counts_once_while_each_node_freezes_or_dies(
+    cluster: Cluster, branch: Branch
+) -> None:
+    stop = Event()
+
+    def keep_counting() -> int:
+        counted = 0
+        while not stop.is_set():
+            count(branch)
+            counted += 1
+        return counted
+
+    with ThreadPoolExecutor(4) as pool:
+        workers = [pool.submit(keep_counting) for _ in range(4)]
+        try:
+            for node in range(3):
+                with frozen(cluster, node):
+                    count(branch)
+                count(branch)
+            for node in range(3):
+                cluster.signal(signal.SIGKILL, node)
+                count(branch)
+                cluster.up()
+        finally:
+            stop.set()
+    assert props(branch) == {"flow": 1 + 9 + sum(worker.result() for worker in workers)}
+
+
+def test_without_a_majority_strong_work_is_refused_and_weak_reads_go_on(
+    cluster: Cluster, branch: Branch
+) -> None:
+    alone = cluster.connect(node=0, timeout=3).branch(branch.name)
+    stamp = branch.run(lambda tx: tx.snapshot)
+    eventually(lambda: props(alone.transaction("weak", after=stamp)), Unavailable)
+    with frozen(cluster, 1, 2):
+
+        def is_refused() -> None:
+            # A leader may still answer for as long as its lease lasts.
+            with pytest.raises(Unavailable):
+                alone.run(lambda tx: tx.get("a"))
+
+        eventually(is_refused, pytest.fail.Exception)  # type: ignore[arg-type]
+        assert alone.transaction("weak").get("root") is not None
+    assert props(branch) == {"flow": 1}
+
+
+def test_an_unknown_outcome_is_resolved_once_the_node_answers_again(
+    cluster: Cluster, branch: Branch
+) -> None:
+    alone = cluster.connect(node=0, timeout=3).branch(branch.name)
+    tx = alone.transaction("weak")
+    tx.add("a", {"flow": 1})
+    with frozen(cluster, 0):
+        with pytest.raises(OutcomeUnknown) as unknown:
+            tx.commit()
+        with pytest.raises(OutcomeUnknown):
+            unknown.value.resolve()
+    stamp = eventually(unknown.value.resolve, OutcomeUnknown)
+    assert props(branch) == {"flow": 1 if stamp is None else 2}
+    assert eventually(unknown.value.resolve, OutcomeUnknown) == stamp
