@@ -191,7 +191,9 @@ class Branch:
         return _compare.snapshot(self._nodes, self.name, self._stamp(at))
 
     def _tag(self, name: str) -> pb.Tag:
-        return pb.Tag(branch=self.name, name=text("a tag's name", name), request_id=secrets.randbits(64))
+        return pb.Tag(
+            branch=self.name, name=text("a tag's name", name), request_id=secrets.randbits(64)
+        )
 
     def _other(self, branch: "Branch | str") -> "Branch":
         return branch if isinstance(branch, Branch) else self._database.branch(branch)

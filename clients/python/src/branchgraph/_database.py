@@ -124,4 +124,6 @@ class Database:
 
 
 def _named(name: str) -> pb.BranchName:
-    return pb.BranchName(name=_values.text("a branch's name", name), request_id=secrets.randbits(64))
+    return pb.BranchName(
+        name=_values.text("a branch's name", name), request_id=secrets.randbits(64)
+    )
