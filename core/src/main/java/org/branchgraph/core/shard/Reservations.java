@@ -1,9 +1,12 @@
 package org.branchgraph.core.shard;
 
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -19,36 +22,61 @@ final class Reservations {
   private static final int DOUBLINGS_MAX = 4;
   private static final int QUEUE_MAX = 1024;
 
-  private record Turn(Claim claim, Promise<Done> begun, Promise<Done> ended) {}
+  /** Shorter than a gateway waits for an answer, so that it never takes a queue for a dead node. */
+  private static final long WAIT_MILLIS = 500;
+
+  private static final long ABSENCE_NANOS_MAX = 2_000_000_000;
+
+  private record Turn(Claim claim, Promise<Done> ended) {}
+
+  /**
+   * A place in a queue. Its owner keeps it by asking again, and is passed over while it is not
+   * asking, so one that has died or given up delays nobody.
+   *
+   * @param called done once the turn has come, or the wait is over
+   */
+  private record Place(Claim claim, long askedNanos, Promise<Done> called) {}
+
+  private static final class Queue {
+    final Map<Long, Place> byOwner = new LinkedHashMap<>();
+    @Nullable Turn current;
+  }
 
   private final Lane lane;
-
-  /** The head of each queue has the turn. */
-  private final Long2ObjectMap<Queue<Turn>> queues = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Queue> queues = new Long2ObjectOpenHashMap<>();
 
   Reservations(Lane lane) {
     this.lane = lane;
   }
 
-  /** Waits for a turn if this is a retry or others are queuing; false if it took none. */
+  /**
+   * Waits for a turn if this is a retry or others are queuing; false if it took none. Fails with
+   * {@code LOCKED} if the turn has not come yet.
+   */
   boolean reserve(long position, Claim claim) {
-    Queue<Turn> queue = queues.get(position);
-    if (queue == null) {
-      if (claim.getRetries() == 0) {
-        return false;
+    Turn turn = current(position);
+    if (turn == null) {
+      if (claim.getRetries() != 0) {
+        queues.put(position, new Queue());
+        begin(position, claim);
       }
-      queue = new ArrayDeque<>();
-      queues.put(position, queue);
-    } else if (queue.size() >= QUEUE_MAX
-        || queue.element().claim().getOwner() == claim.getOwner()) {
+      return claim.getRetries() != 0;
+    }
+    Map<Long, Place> places = queues.get(position).byOwner;
+    if (turn.claim().getOwner() == claim.getOwner()
+        || (places.size() >= QUEUE_MAX && !places.containsKey(claim.getOwner()))) {
       return false;
     }
-    Turn turn = new Turn(claim, new Promise<>(), new Promise<>());
-    queue.add(turn);
-    if (queue.size() == 1) {
-      begin(position, turn);
-    }
-    turn.begun().await();
+    Promise<Done> called = new Promise<>();
+    places.put(claim.getOwner(), new Place(claim, lane.nanos(), called));
+    lane.schedule(
+        WAIT_MILLIS,
+        () -> {
+          if (!called.isDone()) {
+            called.fail(LOCKED.because("many transactions are queuing for the same entity"));
+          }
+        });
+    called.await();
     return true;
   }
 
@@ -81,13 +109,14 @@ final class Reservations {
   }
 
   private @Nullable Turn current(long position) {
-    Queue<Turn> queue = queues.get(position);
-    return queue == null ? null : queue.element();
+    Queue queue = queues.get(position);
+    return queue == null ? null : queue.current;
   }
 
-  private void begin(long position, Turn turn) {
-    turn.begun().complete(Done.DONE);
-    long millis = FIRST_TURN_MILLIS << Math.min(turn.claim().getRetries(), DOUBLINGS_MAX);
+  private void begin(long position, Claim claim) {
+    Turn turn = new Turn(claim, new Promise<>());
+    queues.get(position).current = turn;
+    long millis = FIRST_TURN_MILLIS << Math.min(claim.getRetries(), DOUBLINGS_MAX);
     lane.schedule(millis, () -> end(position, turn));
   }
 
@@ -97,12 +126,18 @@ final class Reservations {
     }
     // Waiting writers wake first, so they go before the next turn and do not spoil it.
     turn.ended().complete(Done.DONE);
-    Queue<Turn> queue = queues.get(position);
-    queue.remove();
-    if (queue.isEmpty()) {
-      queues.remove(position);
-    } else {
-      begin(position, queue.element());
+    Iterator<Place> places = queues.get(position).byOwner.values().iterator();
+    while (places.hasNext()) {
+      Place place = places.next();
+      if (!place.called().isDone()) {
+        places.remove();
+        begin(position, place.claim());
+        place.called().complete(Done.DONE);
+        return;
+      } else if (lane.nanos() - place.askedNanos() > ABSENCE_NANOS_MAX) {
+        places.remove();
+      }
     }
+    queues.remove(position);
   }
 }
