@@ -62,7 +62,8 @@ final class ClientTransaction {
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
       open.setDeadline(deadline);
       buffer(open, request);
-      over |= operate(open, request, reply);
+      // Read afterwards: a rollback may end the transaction while the operation waits.
+      over = operate(open, request, reply) || over;
       reply.setSnapshot(open.snapshot());
     } catch (RuntimeException failure) {
       over = true;
