@@ -3,12 +3,15 @@ package org.branchgraph.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code @Mixin} of commands that talk to a running cluster. */
 public final class ClientOptions {
+  private static final int BULK_STREAMS = 8;
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -30,6 +33,15 @@ public final class ClientOptions {
           file + " does not exist; start a cluster with `branchgraph up`, or pass --config FILE");
     }
     return file;
+  }
+
+  /** With several connections to each node, so that a long job reaches all its lanes. */
+  Database connectForBulk() throws IOException {
+    return connectForBulk(configFile());
+  }
+
+  static Database connectForBulk(Path config) {
+    return Database.connect(Config.load(config).withStreams(BULK_STREAMS));
   }
 
   private static Path defaultConfig() throws IOException {

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.branchgraph.client.Branch;
-import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.files.Exporter;
 import picocli.CommandLine.Command;
@@ -24,8 +23,7 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Config config = Config.load(client.configFile()).withStreams(ImportCommand.BULK_STREAMS);
-    try (var db = Database.connect(config)) {
+    try (Database db = client.connectForBulk()) {
       Branch source = branch.in(db);
       Exporter.Result result = Exporter.run(source, at.stampOn(source), dir, output::progress);
       output.result(

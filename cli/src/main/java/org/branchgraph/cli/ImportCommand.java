@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.files.ImportOptions;
 import org.branchgraph.files.Importer;
@@ -23,9 +22,6 @@ import picocli.CommandLine.Option;
           + " props. Nothing is written if a row is bad. Run it again to finish after a crash."
     })
 final class ImportCommand implements Callable<Integer> {
-  /** A node serves each stream on one core. */
-  static final int BULK_STREAMS = 8;
-
   private final ImportOptions options = new ImportOptions();
 
   @Mixin private BranchOption branch;
@@ -136,7 +132,7 @@ final class ImportCommand implements Callable<Integer> {
     if (options.entities.isEmpty() && options.links.isEmpty()) {
       throw new Failure("nothing to import; pass --entities FILE, --links FILE, or both");
     }
-    try (var db = Database.connect(Config.load(client.configFile()).withStreams(BULK_STREAMS))) {
+    try (Database db = client.connectForBulk()) {
       Importer.Result result = Importer.run(branch.in(db), options, output::progress);
       output.result(
           result,

@@ -36,9 +36,16 @@ import picocli.CommandLine.ScopeType;
       LinkCommand.class,
       TraverseCommand.class,
       HistoryCommand.class,
+      DiffCommand.class,
+      MergeCommand.class,
+      DigestCommand.class,
 
       // Keeping and copying them.
       GcCommand.class,
+      CheckCommand.class,
+      SyncCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
 
       // Measuring and testing.
       DemoCommand.class,

@@ -94,7 +94,14 @@ public final class Inspector {
           unreachable.addAll(page.getUnreachableList());
           records[0] += page.getRecords();
         };
-    readAll(CompareGrpc.getCheckReplicasMethod(), steps, CheckPage::getRest, collect);
+    // This reads a layer's whole history, so its last step covers the others.
+    Map<Integer, PageRequest> lastSteps = new LinkedHashMap<>();
+    steps.forEach(step -> lastSteps.put(step.getTo().getBranch(), step));
+    readAll(
+        CompareGrpc.getCheckReplicasMethod(),
+        List.copyOf(lastSteps.values()),
+        CheckPage::getRest,
+        collect);
     readAll(CompareGrpc.getCheckGraphMethod(), steps, CheckPage::getRest, collect);
     return new Findings(List.copyOf(problems), List.copyOf(unreachable), records[0]);
   }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.branchgraph.api.CutChunk;
 import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.CutRequest.Piece;
+import org.branchgraph.api.Holdings;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.PlanRequest;
 import org.branchgraph.api.Range;
@@ -58,6 +59,8 @@ public final class Pump {
     Meter meter = new Meter(progress);
     List<String> unpublished = List.of();
     for (int plans = 0; plans < PLANS_MAX; plans++) {
+      // What an interrupted sync left ready to publish need not travel again.
+      partner.settle(List.of());
       SyncPlan plan =
           plan(PlanRequest.newBuilder().addAllBranches(branches).setHoldings(partner.holdings()));
       unpublished = deliver(plan, partner, chunkSize, meter);
@@ -85,6 +88,7 @@ public final class Pump {
       int wave = i;
       draw(plan.getWaves(i), chunkSize, meter, cut -> cut.forEach(c -> sink.accept(wave, c)));
     }
+    source.call(SyncSourceGrpc.getReleaseMethod(), Holdings.getDefaultInstance());
     return new Result(meter.total(), plan.getGoalsList());
   }
 

@@ -46,7 +46,7 @@ public final class Layers {
   /**
    * Many are dealt out evenly. A single one stays with its parent, so a chain is read in one place.
    */
-  static List<Integer> choose(
+  public static List<Integer> choose(
       Catalog.Update update, RandomGenerator random, int parent, int count) {
     CatalogView view = update.unguarded();
     List<Room> rooms = emptiestOfSome(view, random, count);

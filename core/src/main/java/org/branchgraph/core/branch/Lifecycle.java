@@ -32,7 +32,7 @@ import org.branchgraph.core.transaction.Gateway;
  * afterwards, since a gateway with an old copy would go on committing. Until they surely have been,
  * a row in {@link #UNTOLD} reminds the {@link Janitor}.
  */
-record Lifecycle(Gateway gateway) {
+public record Lifecycle(Gateway gateway) {
   /** Keyed by the branch's decimal id. */
   static final Table<LayerState> UNTOLD = new Table<>("untold", LayerState.parser());
 
@@ -115,12 +115,12 @@ record Lifecycle(Gateway gateway) {
   }
 
   private static void requireMortal(Branch branch) {
-    if (branch.getId() == Charter.MAIN_ID) {
+    if (branch.getName().equals(Charter.MAIN)) {
       throw INVALID_ARGUMENT.because("the branch 'main' cannot be deleted");
     }
   }
 
-  LayerState markDeleted(Catalog.Update update, Branch branch) {
+  public LayerState markDeleted(Catalog.Update update, Branch branch) {
     Branch.Builder deleted = branch.toBuilder().setDeletedAt(gateway.clock().now());
     return setLife(update, deleted, LayerState.Life.RETIRED);
   }

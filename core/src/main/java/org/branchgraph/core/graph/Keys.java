@@ -46,6 +46,13 @@ public final class Keys {
     return of(id, Part.PARDON);
   }
 
+  /** The key of the owner hash of this key's entity. */
+  public static ByteString ownerHash(ByteString key) {
+    byte[] hashKey = key.substring(0, partOffset(key) + 1).toByteArray();
+    hashKey[hashKey.length - 1] = Part.OWNER_HASH.code();
+    return UnsafeByteOperations.unsafeWrap(hashKey);
+  }
+
   public static ByteString out(Link link) {
     return of(link.getSource(), Part.OUT, link.getType(), link.getTarget(), link.getKey());
   }

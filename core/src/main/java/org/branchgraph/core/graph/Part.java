@@ -33,7 +33,12 @@ public enum Part {
 
   /** Whether it holds users' data, and is no job's bookkeeping. */
   public boolean isData() {
-    return isBody() || this == OUT || this == IN;
+    return isOwned() || this == IN;
+  }
+
+  /** Whether it counts toward its entity's owner hash. An incoming link is another's. */
+  public boolean isOwned() {
+    return isBody() || this == OUT;
   }
 
   /** Whether it is part of the entity itself: its type, props or content. */

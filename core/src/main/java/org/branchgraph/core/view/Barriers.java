@@ -2,9 +2,12 @@ package org.branchgraph.core.view;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
@@ -12,6 +15,7 @@ import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
@@ -40,12 +44,13 @@ final class Barriers {
 
   long pass(Branch branch, Deadline deadline) {
     if (catalog.view().shardsOf(branch.getId()).size() == 1) {
-      return close(branch, deadline);
+      return close(List.of(branch), 0, deadline);
     }
     shared.keySet().removeIf(layer -> catalog.view().branch(layer) == null);
     return shared
         .computeIfAbsent(
-            branch.getId(), unused -> new Batcher<>(lane, all -> close(branch, longest(all))))
+            branch.getId(),
+            unused -> new Batcher<>(lane, all -> close(List.of(branch), 0, longest(all))))
         .submit(deadline)
         .await(deadline, "a majority of the shards of '" + branch.getName() + "'");
   }
@@ -54,28 +59,26 @@ final class Barriers {
     return new Deadline(lane, deadlines.stream().mapToLong(Deadline::nanos).max().orElseThrow());
   }
 
-  private long close(Branch branch, Deadline deadline) {
-    int layer = branch.getId();
+  /** One stamp for all the branches, at least so far above what their shards have issued. */
+  long close(List<Branch> branches, long margin, Deadline deadline) {
+    // A mirror's fork point is another cluster's stamp, and nothing commits on a mirror.
+    long floor =
+        branches.stream()
+            .mapToLong(branch -> branch.getMirror() ? 0 : branch.getForkedAt())
+            .reduce(0, Math::max);
     for (int tries = 0; ; tries++) {
-      List<ReplicaStatus> before =
-          router.onLayer(
-              layer,
-              deadline,
-              shard -> Router.requireUnsplit(layer, shard, status(shard, deadline)));
+      List<ReplicaStatus> before = onShards(branches, deadline, shard -> status(shard, deadline));
       long stamp =
           before.stream()
-              .mapToLong(ReplicaStatus::getClock)
-              .reduce(Math.max(clock.now(), branch.getForkedAt()), Math::max);
+                  .mapToLong(ReplicaStatus::getClock)
+                  .reduce(Math.max(clock.now(), floor), Math::max)
+              + margin;
       Upkeep close = Upkeep.newBuilder().setClose(stamp).build();
       List<ReplicaStatus> after =
-          router.onLayer(
-              layer,
+          onShards(
+              branches,
               deadline,
-              shard ->
-                  Router.requireUnsplit(
-                      layer,
-                      shard,
-                      router.leaderCall(shard.getId(), ShardCalls.UPKEEP, close, deadline)));
+              shard -> router.leaderCall(shard.getId(), ShardCalls.UPKEEP, close, deadline));
       // Logging in the same term proves that whoever gave the clock was no deposed leader.
       if (reigns(before).equals(reigns(after))) {
         return stamp;
@@ -87,6 +90,26 @@ final class Barriers {
   private ReplicaStatus status(Shard shard, Deadline deadline) {
     StatusRequest request = StatusRequest.getDefaultInstance();
     return router.leaderCall(shard.getId(), ShardCalls.LEADER_STATUS, request, deadline);
+  }
+
+  /** Calls each shard once, however many of the branches it holds. */
+  private List<ReplicaStatus> onShards(
+      List<Branch> branches, Deadline deadline, Function<Shard, ReplicaStatus> call) {
+    return router.routed(
+        deadline,
+        map -> {
+          Map<Shard, Integer> lastLayers = new LinkedHashMap<>();
+          for (Branch branch : branches) {
+            int layer = branch.getId();
+            map.shardsOf(layer).forEach(shard -> lastLayers.merge(shard, layer, Math::max));
+          }
+          List<Promise<ReplicaStatus>> calls = new ArrayList<>();
+          lastLayers.forEach(
+              (shard, layer) ->
+                  calls.add(
+                      lane.spawn(() -> Router.requireUnsplit(layer, shard, call.apply(shard)))));
+          return Promise.awaitAll(calls);
+        });
   }
 
   private static List<List<Long>> reigns(List<ReplicaStatus> statuses) {

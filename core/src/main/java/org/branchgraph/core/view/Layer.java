@@ -18,7 +18,7 @@ public record Layer(int id, long stamp, long settledAt, boolean pinned) {
     return new Layer(id, stamp, ALWAYS, true);
   }
 
-  boolean isUnborn() {
+  public boolean isUnborn() {
     return settledAt == ALWAYS;
   }
 

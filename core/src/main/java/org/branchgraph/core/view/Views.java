@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -75,6 +76,14 @@ public final class Views {
       return published(branch(branch.getId(), deadline));
     }
     return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
+  }
+
+  /**
+   * As {@link #latest}, one stamp for many branches. It is above their fork points, and a replica
+   * that has closed it has applied all that their shards had logged.
+   */
+  public long barrier(List<Branch> branches, Deadline deadline) {
+    return barriers.close(branches, 1, deadline);
   }
 
   /** A mirror at the newest stamp that the given row has. */

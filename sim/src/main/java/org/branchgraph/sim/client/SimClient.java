@@ -3,6 +3,7 @@ package org.branchgraph.sim.client;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import io.grpc.MethodDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,16 @@ public final class SimClient {
     }
   }
 
+  /** This client for the pump. Its own timeout bounds each try, in case a node is frozen. */
+  public Remote remote() {
+    return new Remote() {
+      @Override
+      public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        return persist(timeout.toMillis(), () -> callOnce(method, request));
+      }
+    };
+  }
+
   /** Drops the connection, with its open transactions. The next one may go to another node. */
   public void disconnect() {
     if (connection != null) {
@@ -158,7 +170,11 @@ public final class SimClient {
   }
 
   <T> T persist(Supplier<T> attempt) {
-    Deadline deadline = lane.deadline(timeoutMillis);
+    return persist(timeoutMillis, attempt);
+  }
+
+  private <T> T persist(long millis, Supplier<T> attempt) {
+    Deadline deadline = lane.deadline(millis);
     while (true) {
       try {
         return attempt.get();

@@ -1,0 +1,125 @@
+package org.branchgraph.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.RunStatus;
+import org.branchgraph.client.Database;
+import org.branchgraph.pump.Partner;
+import org.branchgraph.pump.Pump;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "sync",
+    description = "Bring a partner's mirrors of branches up to date, directly or through files.")
+final class SyncCommand implements Callable<Integer> {
+  /** Where the chunks go, or come from. */
+  private static final class Way {
+    @Option(names = "--to", paramLabel = "FILE", description = "The partner's client.json.")
+    private @Nullable Path partner;
+
+    @Option(names = "--export", paramLabel = "DIR", description = "Write chunk files there.")
+    private @Nullable Path folder;
+
+    @Option(
+        names = "--apply",
+        arity = "1..*",
+        paramLabel = "FILE",
+        description = "Apply chunk files, or folders of them, to this cluster.")
+    private List<Path> files = List.of();
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Way way = new Way();
+
+  @Option(
+      names = "--branch",
+      paramLabel = "B",
+      description = "A branch to send, or a glob; may be repeated.")
+  private List<String> branches = List.of();
+
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "The mirror of B is NAME/B. Default: a partner token's name, or else origin.")
+  private String origin = "";
+
+  @Option(
+      names = "--since",
+      paramLabel = "STAMP",
+      description = "With --export: only what changed after an earlier export's stamp.")
+  private long since;
+
+  @Option(
+      names = "--chunk-size",
+      paramLabel = "N",
+      description = "The most records in a chunk. Default: 10,000.")
+  private int chunkSize = 10_000;
+
+  @Mixin private ClientOptions client;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    checkOptions();
+    try (Database db = client.connectForBulk()) {
+      Transfer transfer = new Transfer(output);
+      Pump pump = new Pump(db::call, Transfer.workers());
+      if (way.partner != null) {
+        try (Database partner = ClientOptions.connectForBulk(way.partner)) {
+          Pump.Result sent =
+              pump.sync(partner::call, origin, branches, chunkSize, transfer::progress);
+          transfer.report("Synced", sent.moved(), sent.branches());
+        }
+      } else if (way.folder != null) {
+        Pump.Result sent = pump.export(way.folder, branches, since, chunkSize, transfer::progress);
+        transfer.report("Exported", sent.moved(), sent.branches());
+      } else {
+        apply(new Partner(db::call, origin), transfer);
+      }
+    }
+    return 0;
+  }
+
+  private void checkOptions() {
+    if (way.files.isEmpty() == branches.isEmpty()) {
+      throw new Failure(
+          branches.isEmpty()
+              ? "say what to send with --branch NAME, or --branch '*' for everything"
+              : "--apply takes whatever branches the files hold; leave out --branch");
+    } else if (chunkSize < 1) {
+      throw new Failure("--chunk-size is " + chunkSize + "; give 1 or more");
+    } else if (since != 0 && way.folder == null) {
+      throw new Failure("--since goes with --export; a partner knows by itself what it lacks");
+    } else if (!origin.isEmpty() && way.folder != null) {
+      throw new Failure("files do not carry the mirrors' name; pass --as with --apply");
+    }
+  }
+
+  private void apply(Partner cluster, Transfer transfer) {
+    Partner.Applied applied = cluster.applyFiles(way.files, Transfer.workers(), transfer::progress);
+    for (RunStatus status : applied.unpublished()) {
+      if (status.getState() == RunStatus.State.REFUSED) {
+        throw new Failure(status.getReason());
+      }
+    }
+    List<Run> runs = applied.runs();
+    transfer.report(
+        "Applied",
+        applied.moved(),
+        runs.stream().mapToLong(run -> run.getStopsList().getLast()).max().orElse(0),
+        runs.stream()
+            .map(Run::getName)
+            .filter(name -> !name.isEmpty())
+            .distinct()
+            .sorted()
+            .toList(),
+        applied.unpublished().stream().map(RunStatus::getReason).toList());
+  }
+}

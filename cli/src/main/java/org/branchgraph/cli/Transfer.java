@@ -1,0 +1,82 @@
+package org.branchgraph.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.pump.Moved;
+import org.branchgraph.pump.Workers;
+
+/** One run of sync, backup or restore: its workers, its progress and its report. */
+final class Transfer {
+  private static final int THREADS = 16;
+  private static final long PROGRESS_PERIOD_NANOS = 1_000_000_000;
+
+  /**
+   * The stamp is the newest that the chunks lead to; `waiting` says what is not published, and why.
+   */
+  private record Document(
+      long records,
+      long chunks,
+      long bytes,
+      double seconds,
+      long stamp,
+      List<String> branches,
+      List<String> waiting) {}
+
+  private final Output output;
+  private final long beganNanos = System.nanoTime();
+  private long reportedNanos = beganNanos;
+
+  Transfer(Output output) {
+    this.output = output;
+  }
+
+  static Workers workers() {
+    return Workers.threads(THREADS);
+  }
+
+  void progress(Moved moved) {
+    if (System.nanoTime() - reportedNanos >= PROGRESS_PERIOD_NANOS) {
+      reportedNanos = System.nanoTime();
+      output.progress(size(moved) + " so far");
+    }
+  }
+
+  void report(String verb, Moved moved, List<NamedSnapshot> branches) {
+    report(
+        verb,
+        moved,
+        branches.stream().mapToLong(each -> each.getSnapshot().getStamp()).max().orElse(0),
+        branches.stream().map(NamedSnapshot::getName).toList(),
+        List.of());
+  }
+
+  void report(String verb, Moved moved, long stamp, List<String> branches, List<String> waiting) {
+    double seconds = (System.nanoTime() - beganNanos) / 1_000_000 / 1000.0;
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%s %s up to stamp %d: %s, in %.1f s.",
+            verb,
+            branches.size() == 1 ? branches.getFirst() : branches.size() + " branches",
+            stamp,
+            size(moved),
+            seconds));
+    waiting.forEach(reason -> lines.add("Kept for later: " + reason + "."));
+    output.result(
+        new Document(
+            moved.records(), moved.chunks(), moved.bytes(), seconds, stamp, branches, waiting),
+        String.join("\n", lines));
+  }
+
+  private static String size(Moved moved) {
+    return String.format(
+        Locale.ROOT,
+        "%,d records in %,d chunks, %,d bytes",
+        moved.records(),
+        moved.chunks(),
+        moved.bytes());
+  }
+}

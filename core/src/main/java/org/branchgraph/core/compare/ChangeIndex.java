@@ -1,0 +1,129 @@
+package org.branchgraph.core.compare;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** Where one shard's part of a layer may have versions above some stamp. Immutable. */
+sealed interface ChangeIndex {
+  int RECORDS_MAX = 200_000;
+  int HASHES_MAX = 2_000_000;
+
+  /** In key order, at most so many spans that hold the first changes in the span and interval. */
+  List<Span> spans(Span span, long since, long until, int limit);
+
+  /** About the bytes that it takes. */
+  long weight();
+
+  /**
+   * Builds the finest index that stays small. Slow: call it off the lane.
+   *
+   * @param hashes of the entities that may have changed; null to scan the whole span
+   */
+  static ChangeIndex build(
+      Store store, int layer, Span held, long since, long @Nullable [] hashes) {
+    ChangeIndex coarse =
+        hashes == null || hashes.length > HASHES_MAX ? new Everything() : new Entities(hashes);
+    if (hashes != null && hashes.length > RECORDS_MAX) {
+      return coarse;
+    }
+    List<Stamped> found = new ArrayList<>();
+    for (Span span : coarse.spans(held, since, Long.MAX_VALUE, Integer.MAX_VALUE)) {
+      try (Cursor cursor = store.scan(Spans.stored(layer, span))) {
+        for (; cursor.valid(); cursor.next()) {
+          byte[] key = cursor.key();
+          if (Keys.stamp(key) > since) {
+            found.add(new Stamped(Keys.recordKey(key), Keys.stamp(key)));
+            if (found.size() > RECORDS_MAX) {
+              return coarse;
+            }
+          }
+        }
+      }
+    }
+    return new Versions(found);
+  }
+
+  /** A version without its value. */
+  record Stamped(ByteString key, long stamp) {}
+
+  /** Every version, in key order. */
+  record Versions(List<Stamped> versions) implements ChangeIndex {
+    private static final int ENTRY_BYTES = 128;
+
+    @Override
+    public List<Span> spans(Span span, long since, long until, int limit) {
+      List<Span> spans = new ArrayList<>();
+      ByteString last = ByteString.EMPTY;
+      for (Stamped each : versions.subList(position(span.getFrom()), position(span.getTo()))) {
+        if (each.stamp() > since && each.stamp() <= until && !each.key().equals(last)) {
+          last = each.key();
+          spans.add(Spans.of(last));
+          if (spans.size() == limit) {
+            break;
+          }
+        }
+      }
+      return spans;
+    }
+
+    private int position(ByteString bound) {
+      Comparator<Stamped> boundFirst =
+          (each, sought) -> Spans.ORDER.compare(each.key(), sought.key()) < 0 ? -1 : 1;
+      return -Collections.binarySearch(versions, new Stamped(bound, 0), boundFirst) - 1;
+    }
+
+    @Override
+    public long weight() {
+      return (long) versions.size() * ENTRY_BYTES;
+    }
+  }
+
+  /** The sorted hashes of the entities. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Entities(long[] hashes) implements ChangeIndex {
+    @Override
+    public List<Span> spans(Span span, long since, long until, int limit) {
+      List<Span> spans = new ArrayList<>();
+      int found = Arrays.binarySearch(hashes, Keys.hash(span.getFrom()));
+      for (int i = found < 0 ? -found - 1 : found;
+          i < hashes.length && hashes[i] <= Spans.lastHash(span) && spans.size() < limit;
+          i++) {
+        Span entity = Spans.hashes(hashes[i], hashes[i] + 1);
+        spans.add(
+            Spans.between(
+                Comparators.max(entity.getFrom(), span.getFrom(), Spans.ORDER),
+                Comparators.min(entity.getTo(), span.getTo(), Spans.ORDER)));
+      }
+      return spans;
+    }
+
+    @Override
+    public long weight() {
+      return (long) hashes.length * Long.BYTES;
+    }
+  }
+
+  /** So much has changed that a scan is as good as any index. */
+  record Everything() implements ChangeIndex {
+    @Override
+    public List<Span> spans(Span span, long since, long until, int limit) {
+      return List.of(span);
+    }
+
+    @Override
+    public long weight() {
+      return 0;
+    }
+  }
+}

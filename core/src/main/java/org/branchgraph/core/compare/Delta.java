@@ -1,0 +1,220 @@
+package org.branchgraph.core.compare;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReadRequest;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that differ between two views. Only the layers, or stretches of layers, that one view
+ * has and the other lacks are read through; what they share is looked up for those keys alone.
+ */
+public final class Delta {
+  /** The view of the empty graph. */
+  public static final View NOTHING = new View(List.of());
+
+  private static final int RECORDS_PER_READ = 2500;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  /** A page ends after about this long, however little it has found. */
+  private static final long PAGE_MILLIS = 3000;
+
+  /** The versions of a layer above a stamp. */
+  private record Stretch(Layer layer, long since) {}
+
+  private final Gateway gateway;
+  private final Lookups lookups;
+  private final List<Stretch> onlyFrom;
+  private final List<Stretch> onlyTo;
+  private final View shared;
+  private final Predicate<Part> wanted;
+
+  /** The difference in users' data. */
+  public Delta(Gateway gateway, View from, View to) {
+    this(gateway, from, to, Part::isData);
+  }
+
+  public Delta(Gateway gateway, View from, View to, Predicate<Part> wanted) {
+    this.gateway = gateway;
+    this.wanted = wanted;
+    lookups = new Lookups(gateway);
+    shared = common(from, to);
+    onlyFrom = above(shared, from);
+    onlyTo = above(shared, to);
+  }
+
+  /** The newest view that both descend from. */
+  public static View common(View one, View other) {
+    List<Layer> common = new ArrayList<>();
+    for (Layer layer : one.layers()) {
+      Layer same = layerOf(other, layer.id());
+      if (same != null) {
+        common.add(same.stamp() < layer.stamp() ? same : layer);
+      }
+    }
+    return new View(common);
+  }
+
+  public static @Nullable Layer layerOf(View view, int id) {
+    return view.layers().stream().filter(layer -> layer.id() == id).findFirst().orElse(null);
+  }
+
+  /** At most so many changes. There may be few, or none, and more to come. */
+  public ChangePage page(Span span, int limit, Deadline deadline) {
+    List<Change> changes = new ArrayList<>();
+    Deadline enough = deadline.within(Math.min(PAGE_MILLIS, deadline.millisLeft() / 2));
+    long bytes = 0;
+    for (ByteString from = span.getFrom(); ; ) {
+      int wantedNow = Math.min(RECORDS_PER_READ, limit - changes.size());
+      ChangePage more = step(Spans.between(from, span.getTo()), wantedNow, deadline);
+      changes.addAll(more.list());
+      bytes += more.list().stream().mapToLong(Change::bytes).sum();
+      from = more.resume();
+      boolean moved = !from.equals(span.getFrom());
+      if (from.isEmpty()
+          || changes.size() == limit
+          || bytes >= PAGE_BYTES
+          || (moved && enough.passed())) {
+        return new ChangePage(changes, from);
+      } else if (deadline.passed()) {
+        throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
+      }
+    }
+  }
+
+  /** Hands over every change of the span. */
+  public void forEach(Span span, Deadline deadline, Consumer<Change> consumer) {
+    for (ByteString from = span.getFrom(); !from.isEmpty(); ) {
+      ChangePage page = page(Spans.between(from, span.getTo()), RECORDS_PER_READ, deadline);
+      page.list().forEach(consumer);
+      from = page.resume();
+    }
+  }
+
+  /**
+   * The first versions of a layer above a stamp: the newest of each record, or with limit 0 all.
+   */
+  public static Page versions(
+      Gateway gateway, Layer layer, long since, Span span, int limit, Deadline deadline) {
+    ReadRequest read =
+        layer.request(List.of(span), limit, false).setSince(since).setHistory(limit == 0).build();
+    if (since == 0) {
+      return gateway.reader().readLayer(read, deadline).getPages(0);
+    }
+    Router router = gateway.router();
+    return router.routed(
+        deadline,
+        map -> {
+          Branch branch = map.branch(layer.id());
+          long journaled =
+              branch == null || branch.getMirror() ? Long.MAX_VALUE : branch.getSettledAt();
+          var request = ChangesRequest.newBuilder().setRead(read).setJournaledSince(journaled);
+          int shard = map.shardAt(Keys.position(layer.id(), span.getFrom())).getId();
+          return router.leaderCall(shard, ChangeService.CHANGES, request.build(), deadline);
+        });
+  }
+
+  private ChangePage step(Span span, int limit, Deadline deadline) {
+    Promise<Page> reading = gateway.lane().spawn(() -> read(onlyFrom, span, limit, deadline));
+    Page to = read(onlyTo, span, limit, deadline);
+    Page from = reading.await();
+    Page either = Pages.overlay(to, from);
+    List<Version> touched = either.getVersionsList();
+    ByteString resume = touched.size() > limit ? touched.get(limit).getKey() : either.getResume();
+    List<ByteString> keys =
+        touched.stream()
+            .limit(limit)
+            .map(Version::getKey)
+            .filter(key -> wanted.test(Keys.part(key)))
+            .toList();
+    return new ChangePage(compare(keys, align(keys, from), align(keys, to), deadline), resume);
+  }
+
+  private List<Change> compare(
+      List<ByteString> keys,
+      List<@Nullable Version> from,
+      List<@Nullable Version> to,
+      Deadline deadline) {
+    List<ByteString> oneSided = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      if (from.get(i) == null || to.get(i) == null) {
+        oneSided.add(keys.get(i));
+      }
+    }
+    Iterator<@Nullable ByteString> inherited =
+        lookups.values(shared, oneSided, deadline).iterator();
+    List<Change> changes = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      ByteString before = from.get(i) == null ? inherited.next() : Change.valueOf(from.get(i));
+      ByteString after = to.get(i) == null ? inherited.next() : Change.valueOf(to.get(i));
+      if (!Objects.equals(before, after)) {
+        changes.add(new Change(keys.get(i), before, after));
+      }
+    }
+    return changes;
+  }
+
+  /** The stretches' versions, tombstones included, the nearest layer's winning. */
+  private Page read(List<Stretch> stretches, Span span, int limit, Deadline deadline) {
+    List<Page> pages =
+        Gate.map(
+            gateway.lane(),
+            Integer.MAX_VALUE,
+            stretches,
+            each -> versions(gateway, each.layer(), each.since(), span, limit, deadline));
+    return pages.stream().reduce(Pages::overlay).orElse(Page.getDefaultInstance());
+  }
+
+  /** For each key, the page's version of it. */
+  private static List<@Nullable Version> align(List<ByteString> keys, Page page) {
+    List<@Nullable Version> aligned = new ArrayList<>(keys.size());
+    int next = 0;
+    for (ByteString key : keys) {
+      Version match = null;
+      while (match == null && next < page.getVersionsCount()) {
+        Version version = page.getVersions(next);
+        int order = version.getKey().equals(key) ? 0 : Spans.ORDER.compare(version.getKey(), key);
+        if (order > 0) {
+          break;
+        }
+        match = order == 0 ? version : null;
+        next++;
+      }
+      aligned.add(match);
+    }
+    return aligned;
+  }
+
+  private static List<Stretch> above(View shared, View view) {
+    List<Stretch> stretches = new ArrayList<>();
+    for (Layer layer : view.layers()) {
+      Layer common = layerOf(shared, layer.id());
+      if (common == null || common.stamp() < layer.stamp()) {
+        stretches.add(new Stretch(layer, common == null ? 0 : common.stamp()));
+      }
+    }
+    return stretches;
+  }
+}

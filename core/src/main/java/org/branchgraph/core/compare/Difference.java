@@ -1,0 +1,116 @@
+package org.branchgraph.core.compare;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.LinkChange;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/** What differs between two views in users' terms: whole entities, and each link once. */
+public final class Difference {
+  /** The links are given by their outgoing records. An empty resume is the end. */
+  public record Slice(List<EntityChange> entities, List<Change> links, ByteString resume) {}
+
+  private final Gateway gateway;
+  private final View from;
+  private final View to;
+  private final Delta delta;
+
+  public Difference(Gateway gateway, View from, View to) {
+    this.gateway = gateway;
+    this.from = from;
+    this.to = to;
+    delta = new Delta(gateway, from, to, Part::isOwned);
+  }
+
+  public Slice page(Span span, int limit, Deadline deadline) {
+    ChangePage changes = delta.page(span, limit, deadline);
+    Map<String, List<Change>> bodies = new LinkedHashMap<>();
+    List<Change> links = new ArrayList<>();
+    for (Change change : changes.list()) {
+      if (change.part() == Part.OUT) {
+        links.add(change);
+      } else {
+        bodies.computeIfAbsent(Keys.entity(change.key()), id -> new ArrayList<>()).add(change);
+      }
+    }
+    ByteString resume = changes.resume();
+    if (Ranges.cutsEntity(resume) && Keys.part(resume).isBody()) {
+      // This page takes the whole entity, and the next starts after it.
+      String id = Keys.entity(resume);
+      bodies.put(id, List.of());
+      resume = Entities.body(id).getTo();
+    }
+    return new Slice(entities(bodies, deadline), links, resume);
+  }
+
+  public static LinkChange link(Change change) {
+    LinkChange.Builder link = LinkChange.newBuilder();
+    if (change.before() != null) {
+      link.setBefore(Records.link(Records.of(change.key(), change.before())));
+    }
+    if (change.after() != null) {
+      link.setAfter(Records.link(Records.of(change.key(), change.after())));
+    }
+    return link.build();
+  }
+
+  private List<EntityChange> entities(Map<String, List<Change>> bodies, Deadline deadline) {
+    List<Span> unknown = new ArrayList<>();
+    bodies.forEach(
+        (id, changes) -> {
+          if (!isWhole(changes)) {
+            unknown.add(Entities.body(id));
+          }
+        });
+    Lookups lookups = new Lookups(gateway);
+    Iterator<List<Version>> before = lookups.records(from, unknown, false, deadline).iterator();
+    Iterator<List<Version>> after = lookups.records(to, unknown, false, deadline).iterator();
+    List<EntityChange> entities = new ArrayList<>(bodies.size());
+    bodies.forEach(
+        (id, changes) -> {
+          boolean whole = isWhole(changes);
+          EntityChange change =
+              Entities.change(
+                  id,
+                  Entities.state(id, whole ? side(changes, Change::before) : before.next()),
+                  Entities.state(id, whole ? side(changes, Change::after) : after.next()));
+          if (change != null) {
+            entities.add(change);
+          }
+        });
+    return entities;
+  }
+
+  /** An entity that is missing on one side has all its records among the changes. */
+  private static boolean isWhole(List<Change> body) {
+    return !body.isEmpty()
+        && body.getFirst().part() == Part.HEADER
+        && (body.getFirst().before() == null || body.getFirst().after() == null);
+  }
+
+  private static List<Version> side(
+      List<Change> changes, Function<Change, @Nullable ByteString> side) {
+    List<Version> records = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      ByteString value = side.apply(change);
+      if (value != null) {
+        records.add(Records.of(change.key(), value));
+      }
+    }
+    return records;
+  }
+}

@@ -1,0 +1,38 @@
+package org.branchgraph.core.compare;
+
+import org.branchgraph.api.DigestPage;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.core.graph.Keys;
+
+/** A graph's digest is the sum of the hashes of its entities, as users see them, and its links. */
+final class Digests {
+  private Digests() {}
+
+  static DigestPage.Builder of(Difference.Slice slice) {
+    Sum sum = Sum.ZERO;
+    long entities = 0;
+    long links = 0;
+    for (EntityChange entity : slice.entities()) {
+      Change change =
+          new Change(
+              Keys.header(entity.getId()),
+              entity.hasBefore() ? entity.getBefore().toByteString() : null,
+              entity.hasAfter() ? entity.getAfter().toByteString() : null);
+      sum = sum.plus(Sum.of(change));
+      entities += growth(change);
+    }
+    for (Change link : slice.links()) {
+      sum = sum.plus(Sum.of(link));
+      links += growth(link);
+    }
+    return DigestPage.newBuilder()
+        .setHigh(sum.high())
+        .setLow(sum.low())
+        .setEntities(entities)
+        .setLinks(links);
+  }
+
+  private static int growth(Change change) {
+    return (change.after() == null ? 0 : 1) - (change.before() == null ? 0 : 1);
+  }
+}

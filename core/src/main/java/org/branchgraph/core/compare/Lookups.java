@@ -1,0 +1,106 @@
+package org.branchgraph.core.compare;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.shard.ReadRequest;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads many small spans of a view to their ends, in requests short enough not to delay commits.
+ */
+public final class Lookups {
+  private static final int SPANS_PER_REQUEST = 1000;
+  private static final int REQUESTS_AT_ONCE = 3;
+
+  private final Gateway gateway;
+
+  public Lookups(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** The value of each key; null where it is absent. */
+  public List<@Nullable ByteString> values(View view, List<ByteString> keys, Deadline deadline) {
+    List<@Nullable ByteString> values = new ArrayList<>(keys.size());
+    if (view.layers().isEmpty()) {
+      keys.forEach(key -> values.add(null));
+      return values;
+    }
+    for (List<Version> found : records(view, Lists.transform(keys, Spans::of), false, deadline)) {
+      values.add(found.isEmpty() ? null : found.getFirst().getValue());
+    }
+    return values;
+  }
+
+  /** The live records of each span. */
+  public List<List<Version>> records(
+      View view, List<Span> spans, boolean content, Deadline deadline) {
+    if (view.layers().isEmpty()) {
+      return Collections.nCopies(spans.size(), List.of());
+    }
+    return inFull(spans, some -> gateway.reader().read(view, some, 0, content, deadline));
+  }
+
+  /** The versions of each span in one layer, as the request, which has no spans, asks for them. */
+  public List<List<Version>> versions(ReadRequest request, List<Span> spans, Deadline deadline) {
+    return inFull(
+        spans,
+        some ->
+            gateway
+                .reader()
+                .readLayer(request.toBuilder().addAllSpans(some).build(), deadline)
+                .getPagesList());
+  }
+
+  private List<List<Version>> inFull(List<Span> spans, Function<List<Span>, List<Page>> read) {
+    List<List<Version>> all = new ArrayList<>(spans.size());
+    Gate.map(
+            gateway.lane(),
+            REQUESTS_AT_ONCE,
+            Lists.partition(spans, SPANS_PER_REQUEST),
+            some -> toEnds(List.copyOf(some), read))
+        .forEach(all::addAll);
+    return all;
+  }
+
+  /** Reads again and again, until every span is exhausted. */
+  public static List<List<Version>> toEnds(
+      List<Span> spans, Function<List<Span>, List<Page>> read) {
+    List<List<Version>> found = new ArrayList<>(Collections.nCopies(spans.size(), List.of()));
+    List<Integer> open = IntStream.range(0, spans.size()).boxed().toList();
+    for (List<Span> asked = spans; !asked.isEmpty(); ) {
+      List<Page> pages = read.apply(asked);
+      List<Span> rests = new ArrayList<>();
+      List<Integer> stillOpen = new ArrayList<>();
+      for (int i = 0; i < pages.size(); i++) {
+        int slot = open.get(i);
+        found.set(slot, concat(found.get(slot), pages.get(i).getVersionsList()));
+        Span rest = Spans.after(asked.get(i), pages.get(i));
+        if (rest != null) {
+          rests.add(rest);
+          stillOpen.add(slot);
+        }
+      }
+      asked = rests;
+      open = stillOpen;
+    }
+    return found;
+  }
+
+  private static List<Version> concat(List<Version> first, List<Version> second) {
+    return first.isEmpty() ? second : Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,107 @@
+package org.branchgraph.core.compare;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.TablePage;
+import org.branchgraph.api.TableRequest;
+import org.branchgraph.api.TableRow;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** Reads the same entities in many branches. What they inherit is read once, through the cache. */
+final class PropTable {
+  private static final int IDS_MAX = 10_000;
+  private static final int ROWS_PER_PAGE = 20_000;
+  private static final int PAGE_BYTES = 8 << 20;
+  private static final int BRANCHES_AT_ONCE = 64;
+
+  private final Gateway gateway;
+  private final Snapshots snapshots;
+
+  PropTable(Gateway gateway, Snapshots snapshots) {
+    this.gateway = gateway;
+    this.snapshots = snapshots;
+  }
+
+  TablePage page(TableRequest request, Deadline deadline) {
+    if (request.getIdsCount() == 0 || request.getIdsCount() > IDS_MAX) {
+      throw INVALID_ARGUMENT.because("a table needs from 1 to 10,000 ids");
+    }
+    request.getIdsList().forEach(Limits::checkId);
+    List<Branch> left =
+        snapshots.match(request.getBranchesList(), true, deadline).stream()
+            .filter(branch -> branch.getName().compareTo(request.getCursor()) > 0)
+            .sorted(Comparator.comparing(Branch::getName))
+            .toList();
+    List<Branch> branches = left.stream().limit(ROWS_PER_PAGE / request.getIdsCount()).toList();
+    TablePage.Builder page = TablePage.newBuilder();
+    long bytes = 0;
+    int done = 0;
+    for (List<NamedSnapshot> some :
+        Lists.partition(snapshots.latest(branches, deadline), BRANCHES_AT_ONCE)) {
+      for (List<TableRow> rows : read(some, request, deadline)) {
+        page.addAllRows(rows);
+        bytes += rows.stream().mapToLong(TableRow::getSerializedSize).sum();
+        if (++done < left.size() && (done == branches.size() || bytes >= PAGE_BYTES)) {
+          return page.setCursor(left.get(done - 1).getName()).build();
+        }
+      }
+    }
+    return page.build();
+  }
+
+  private List<List<TableRow>> read(
+      List<NamedSnapshot> branches, TableRequest request, Deadline deadline) {
+    return snapshots.reading(
+        Lists.transform(branches, NamedSnapshot::getSnapshot),
+        deadline,
+        catalog ->
+            Gate.map(
+                gateway.lane(),
+                BRANCHES_AT_ONCE,
+                branches,
+                each ->
+                    rows(each, Snapshots.view(catalog, each.getSnapshot()), request, deadline)));
+  }
+
+  private List<TableRow> rows(
+      NamedSnapshot branch, View view, TableRequest request, Deadline deadline) {
+    List<Span> bodies = Lists.transform(request.getIdsList(), Entities::body);
+    Iterator<List<Version>> found =
+        new Lookups(gateway).records(view, bodies, false, deadline).iterator();
+    Set<String> columns = new HashSet<>(request.getPropsList());
+    List<TableRow> rows = new ArrayList<>();
+    for (String id : request.getIdsList()) {
+      TableRow.Builder row =
+          TableRow.newBuilder()
+              .setBranch(branch.getName())
+              .setStamp(branch.getSnapshot().getStamp())
+              .setId(id);
+      Entity entity = Records.entity(id, found.next());
+      if (entity != null) {
+        row.setFound(true);
+        entity.getPropsList().stream()
+            .filter(prop -> columns.isEmpty() || columns.contains(prop.getName()))
+            .forEach(row::addProps);
+      }
+      rows.add(row.build());
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,118 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.LinkProps;
+import org.branchgraph.core.net.Protos;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the places where the two sides disagree, in words. */
+final class Conflicts {
+  private static final int LISTED_MAX = 1000;
+  private static final int CHARACTERS_MAX = 200;
+  private static final String ABSENT = "(none)";
+
+  private final MergeResult.Builder result = MergeResult.newBuilder();
+  private final Set<String> entities = new HashSet<>();
+
+  /** With the conflicts filled in. */
+  MergeResult.Builder result() {
+    return result.clone();
+  }
+
+  /** One side has deleted the entity, and the other has changed it or its links. */
+  void entity(String id, boolean deletedInSource, String otherSide) {
+    if (entities.add(id)) {
+      add(
+          "entity",
+          id,
+          "",
+          List.of(
+              "exists",
+              deletedInSource ? "deleted" : otherSide,
+              deletedInSource ? otherSide : "deleted"));
+    }
+  }
+
+  void type(String id, List<EntityState> sides) {
+    add("type", id, "", Lists.transform(sides, EntityState::getType));
+  }
+
+  void prop(String id, String name, List<Value> sides) {
+    add("prop", id, name, Lists.transform(sides, Conflicts::text));
+  }
+
+  void content(String id, List<EntityState> sides) {
+    add("content", id, "", Lists.transform(sides, Conflicts::content));
+  }
+
+  void link(Change change, @Nullable ByteString target) {
+    Link.Builder link = Keys.link(change.key());
+    add(
+        "link",
+        link.getSource(),
+        "%s -> %s (%s)".formatted(link.getType(), link.getTarget(), link.getKey()),
+        List.of(props(change.before()), props(change.after()), props(target)));
+  }
+
+  /** The sides are the base, the source and the target. */
+  private void add(String kind, String id, String name, List<String> sides) {
+    result.setConflictCount(result.getConflictCount() + 1);
+    if (result.getConflictsCount() < LISTED_MAX) {
+      result
+          .addConflictsBuilder()
+          .setKind(kind)
+          .setId(id)
+          .setName(name)
+          .setBase(brief(sides.get(0)))
+          .setSource(brief(sides.get(1)))
+          .setTarget(brief(sides.get(2)));
+    }
+  }
+
+  private static String brief(String text) {
+    return text.codePointCount(0, text.length()) <= CHARACTERS_MAX
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, CHARACTERS_MAX)) + "...";
+  }
+
+  private static String content(EntityState state) {
+    return state.getContentSize() == 0
+        ? ABSENT
+        : "%d bytes with hash %s"
+            .formatted(
+                state.getContentSize(),
+                HexFormat.of().formatHex(state.getContentHash().toByteArray(), 0, 4));
+  }
+
+  private static String props(@Nullable ByteString link) {
+    return link == null
+        ? ABSENT
+        : Protos.parse(LinkProps.parser(), link).getPropsList().stream()
+            .map(prop -> prop.getName() + ": " + text(prop.getValue()))
+            .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static String text(Value value) {
+    return switch (value.getKindCase()) {
+      case FLAG -> Boolean.toString(value.getFlag());
+      case INTEGER -> Long.toString(value.getInteger());
+      case REAL -> Double.toString(value.getReal());
+      case TEXT -> '"' + value.getText() + '"';
+      case DATA -> value.getData().size() + " bytes";
+      case LIST -> Lists.transform(value.getList().getValuesList(), Conflicts::text).toString();
+      case KIND_NOT_SET -> ABSENT;
+    };
+  }
+}

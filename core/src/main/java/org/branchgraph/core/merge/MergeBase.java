@@ -1,0 +1,94 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/**
+ * Finds what a merge compares both sides with: the newest snapshot that both are known to hold, by
+ * descent or through an earlier merge in either direction.
+ */
+final class MergeBase {
+  private MergeBase() {}
+
+  /** The records, for the target, of how far each of the source's layers is merged into it now. */
+  static List<Version> markers(View source, View base, List<List<Version>> targetMarkers) {
+    List<Version> markers = new ArrayList<>();
+    for (int i = 0; i < targetMarkers.size(); i++) {
+      Layer layer = source.layers().get(i);
+      Layer known = Delta.layerOf(base, layer.id());
+      if ((known == null || known.stamp() < layer.stamp())
+          && targetMarkers.get(i).stream().allMatch(old -> stamp(old) < layer.stamp())) {
+        Pin pin = Pin.newBuilder().setBranch(layer.id()).setStamp(layer.stamp()).build();
+        markers.add(Records.of(key(layer.id()), pin));
+      }
+    }
+    return markers;
+  }
+
+  /** Where another view would have the markers of this view's layers. */
+  static List<Span> markersOf(View view) {
+    return view.layers().stream().map(layer -> Spans.of(key(layer.id()))).toList();
+  }
+
+  /** The markers of each side are those that name layers of the other. */
+  static View find(
+      CatalogView catalog,
+      View source,
+      List<List<Version>> sourceMarkers,
+      View target,
+      List<List<Version>> targetMarkers) {
+    List<View> candidates = new ArrayList<>();
+    View common = Delta.common(source, target);
+    if (!common.layers().isEmpty()) {
+      candidates.add(common);
+    }
+    Retained retained = new Retained(catalog);
+    addMerged(catalog, retained, source, targetMarkers, candidates);
+    addMerged(catalog, retained, target, sourceMarkers, candidates);
+    return candidates.stream().max(Comparator.comparingLong(View::stamp)).orElse(Delta.NOTHING);
+  }
+
+  private static void addMerged(
+      CatalogView catalog,
+      Retained retained,
+      View merged,
+      List<List<Version>> markers,
+      List<View> candidates) {
+    for (int i = 0; i < markers.size(); i++) {
+      Layer layer = merged.layers().get(i);
+      Branch branch = Snapshots.branch(catalog, layer.id());
+      for (Version marker : markers.get(i)) {
+        long stamp = Math.min(layer.stamp(), stamp(marker));
+        // An older stamp is that of an earlier branch with the same id.
+        if (stamp > branch.getForkedAt() && retained.holds(branch, stamp)) {
+          candidates.add(Snapshots.view(catalog, branch, stamp));
+        }
+      }
+    }
+  }
+
+  private static long stamp(Version marker) {
+    return Protos.parse(Pin.parser(), marker.getValue()).getStamp();
+  }
+
+  private static ByteString key(int branch) {
+    return Keys.of(Keys.ROOT, Part.MERGED, Integer.toString(branch));
+  }
+}

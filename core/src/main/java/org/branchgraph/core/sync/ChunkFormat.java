@@ -1,0 +1,153 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.zip.CRC32C;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.compare.Ranges;
+import org.branchgraph.core.graph.Header;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.LinkProps;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chunk as bytes, on the wire and in files: {@code "BGSC"}, a format number of one byte, a
+ * CRC-32C of the rest, and a {@link Chunk}. What comes in is trusted in nothing.
+ */
+final class ChunkFormat {
+  private static final int MAGIC = 0x42475343;
+  private static final byte FORMAT = 1;
+  private static final int HEAD_BYTES = Integer.BYTES + 1 + Integer.BYTES;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  /** Room for the largest record that a transaction can write. */
+  private static final int CARGO_BYTES_MAX = Limits.TRANSACTION_BYTES_MAX + (16 << 20);
+
+  private ChunkFormat() {}
+
+  static ByteString write(Run run, Span span, Cargo cargo) {
+    byte[] compressed = Zstd.compress(cargo.toByteArray(), COMPRESSION_LEVEL);
+    ByteString body =
+        Chunk.newBuilder()
+            .setRun(run)
+            .setSpan(span)
+            .setRecords(cargo.getRecordsCount())
+            .setCargo(UnsafeByteOperations.unsafeWrap(compressed))
+            .build()
+            .toByteString();
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES).putInt(MAGIC).put(FORMAT).putInt(crc(body));
+    return ByteString.copyFrom(head.array()).concat(body);
+  }
+
+  /** Leaves the cargo packed. The label names the chunk in errors. */
+  static Chunk read(ByteString bytes, String label) {
+    ByteBuffer head = bytes.substring(0, Math.min(HEAD_BYTES, bytes.size())).asReadOnlyByteBuffer();
+    if (head.remaining() < HEAD_BYTES || head.getInt() != MAGIC) {
+      throw INVALID_ARGUMENT.because(label + " is no chunk; `sync --export` writes them");
+    }
+    int format = Byte.toUnsignedInt(head.get());
+    if (format != FORMAT) {
+      throw INVALID_ARGUMENT.because(
+          "%s has chunk format %d, and this release knows only %d; upgrade this cluster"
+              .formatted(label, format, FORMAT));
+    }
+    ByteString body = bytes.substring(HEAD_BYTES);
+    if (head.getInt() != crc(body)) {
+      throw damaged(label, "its checksum does not match");
+    }
+    try {
+      Chunk chunk = Chunk.parseFrom(body);
+      Runs.check(chunk.getRun());
+      long size = cargoBytes(chunk);
+      if (!Bounds.span(Ranges.of(chunk.getSpan())).equals(chunk.getSpan())
+          || size < 0
+          || size > CARGO_BYTES_MAX) {
+        throw INVALID_ARGUMENT.because("its range or size is impossible");
+      }
+      return chunk;
+    } catch (InvalidProtocolBufferException | ZstdException | Failure e) {
+      throw damaged(label, e.getMessage());
+    }
+  }
+
+  /** The size of the cargo once unpacked. */
+  static long cargoBytes(Chunk chunk) {
+    ByteString cargo = chunk.getCargo();
+    int frameHeaderMax = 18;
+    byte[] header = cargo.substring(0, Math.min(frameHeaderMax, cargo.size())).toByteArray();
+    return header.length == 0 ? -1 : Zstd.getFrameContentSize(header);
+  }
+
+  /** Slow: call it off the lane. */
+  static Cargo unpack(Chunk chunk, String label) {
+    try {
+      Cargo cargo =
+          Cargo.parseFrom(Zstd.decompress(chunk.getCargo().toByteArray(), (int) cargoBytes(chunk)));
+      Version previous = null;
+      for (Version record : cargo.getRecordsList()) {
+        if (!isSound(record) || !belongs(record, previous, chunk)) {
+          throw damaged(label, "it has a record that is malformed or out of place");
+        }
+        previous = record;
+      }
+      return cargo;
+    } catch (InvalidProtocolBufferException | ZstdException e) {
+      throw damaged(label, e.getMessage());
+    }
+  }
+
+  private static boolean belongs(Version record, @Nullable Version previous, Chunk chunk) {
+    int order = previous == null ? -1 : Spans.ORDER.compare(previous.getKey(), record.getKey());
+    return (order < 0
+            || (order == 0 && previous != null && previous.getStamp() < record.getStamp()))
+        && Collections.binarySearch(chunk.getRun().getStopsList(), record.getStamp()) >= 0
+        && Spans.contains(chunk.getSpan(), Bounds.of(record));
+  }
+
+  private static boolean isSound(Version record) throws InvalidProtocolBufferException {
+    ByteString key = record.getKey();
+    int texts = Ranges.texts(key);
+    if (texts < 0 || !Keys.part(key).isData() || !isCanonical(key)) {
+      return false;
+    }
+    ByteString value = record.getValue();
+    return switch (Keys.part(key)) {
+      case HEADER -> texts == 0 && Header.parseFrom(value).isInitialized();
+      case PROP -> texts == 1 && Value.parseFrom(value).isInitialized();
+      case CONTENT ->
+          texts == 0
+              && (!record.hasValue()
+                  || Records.contentRef(record.getContent()).toByteString().equals(value));
+      default -> texts == 3 && LinkProps.parseFrom(value).isInitialized();
+    };
+  }
+
+  private static boolean isCanonical(ByteString key) {
+    return Keys.of(Keys.entity(key), Keys.part(key), Keys.rest(key).toArray(String[]::new))
+        .equals(key);
+  }
+
+  private static int crc(ByteString bytes) {
+    CRC32C crc = new CRC32C();
+    bytes.asReadOnlyByteBufferList().forEach(crc::update);
+    return (int) crc.getValue();
+  }
+
+  private static Failure damaged(String label, @Nullable String how) {
+    return INVALID_ARGUMENT.because(label + " is damaged (" + how + "); copy or export it again");
+  }
+}

@@ -1,0 +1,115 @@
+package org.branchgraph.core.sync;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.UInt32Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Snapshots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layers that hold copies of sources' branches. A source branch has at most one copy with a
+ * name, its mirror, and may have hidden ones: under construction, or kept for forks to stand on.
+ */
+final class Copies {
+  /** Keyed by decimal layer. */
+  static final Table<Copy> TABLE = new Table<>("copy", Copy.parser());
+
+  /** Keyed by {@code origin/source/layer}. */
+  private static final Table<UInt32Value> BY_SOURCE = new Table<>("copyof", UInt32Value.parser());
+
+  /** A copy's two rows. */
+  record Held(Branch branch, Copy copy) {
+    int layer() {
+      return branch.getId();
+    }
+
+    boolean isHidden() {
+      return branch.getName().isEmpty();
+    }
+
+    long last() {
+      return Snapshots.lastPublished(branch);
+    }
+
+    boolean has(long stamp) {
+      return published(stamp) != null;
+    }
+
+    @Nullable Published published(long stamp) {
+      List<Published> all = branch.getPublishedList();
+      int found = Collections.binarySearch(Lists.transform(all, Published::getStamp), stamp);
+      return found < 0 ? null : all.get(found);
+    }
+  }
+
+  private Copies() {}
+
+  /** Null unless the layer is a copy, and not deleted. */
+  static @Nullable Held at(CatalogView catalog, int layer) {
+    Branch branch = catalog.branch(layer);
+    Copy copy = catalog.get(TABLE, Integer.toString(layer));
+    return branch == null || branch.getDeletedAt() != 0 || copy == null
+        ? null
+        : new Held(branch, copy);
+  }
+
+  /** Those that can be read. */
+  static List<Held> of(CatalogView catalog, String origin, SourceBranch source) {
+    return readable(catalog, prefix(origin, source));
+  }
+
+  static List<Held> under(CatalogView catalog, String origin) {
+    return readable(catalog, origin + "/");
+  }
+
+  static void put(Catalog.Update update, Branch.Builder branch) {
+    update.put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
+  }
+
+  static void put(Catalog.Update update, int layer, Copy.Builder copy) {
+    update.put(TABLE, Integer.toString(layer), copy.build());
+  }
+
+  static void add(Catalog.Update update, int layer, Copy.Builder copy) {
+    put(update, layer, copy);
+    update.put(
+        BY_SOURCE, prefix(copy.getOrigin(), copy.getSource()) + layer, UInt32Value.of(layer));
+  }
+
+  /** Makes the layer an ordinary one. */
+  static void forget(Catalog.Update update, int layer, Copy copy) {
+    update.remove(TABLE, Integer.toString(layer));
+    update.remove(BY_SOURCE, prefix(copy.getOrigin(), copy.getSource()) + layer);
+  }
+
+  /** The collector drops the layer once retention has passed and it has no forks. */
+  static void delete(Catalog.Update update, int layer, long now) {
+    Branch branch = update.branch(layer);
+    if (branch != null && branch.getDeletedAt() == 0) {
+      put(update, branch.toBuilder().setDeletedAt(now));
+    }
+  }
+
+  private static List<Held> readable(CatalogView catalog, String prefix) {
+    List<Held> found = new ArrayList<>();
+    for (UInt32Value layer : catalog.rows(BY_SOURCE, prefix).values()) {
+      Held held = at(catalog, layer.getValue());
+      if (held != null && held.branch().getPublishedCount() > 0) {
+        found.add(held);
+      }
+    }
+    return found;
+  }
+
+  private static String prefix(String origin, SourceBranch source) {
+    return origin + "/" + Runs.fingerprint(source) + "/";
+  }
+}

@@ -1,0 +1,112 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
+
+/** Writes exact versions into a mirror's layer, under an epoch that a later job can fence out. */
+final class LayerWriter {
+  /** A shard applies a rewrite in one go, and commits wait behind it. */
+  private static final int RECORDS_PER_REWRITE = 2000;
+
+  private static final int BYTES_PER_REWRITE = 1 << 20;
+  private static final int REWRITES_AT_ONCE = 4;
+
+  private record Batch(int shard, List<Version> versions) {}
+
+  private final Router router;
+  private final int layer;
+  private final long epoch;
+
+  LayerWriter(Router router, int layer, long epoch) {
+    this.router = router;
+    this.layer = layer;
+    this.epoch = epoch;
+  }
+
+  /** Returns a stamp that a replica has closed only if it has the versions. */
+  long put(List<Version> versions, Deadline deadline) {
+    return rewrite(versions, Rewrite.Builder::addAllPuts, deadline);
+  }
+
+  void remove(List<Version> versions, Deadline deadline) {
+    rewrite(versions, Rewrite.Builder::addAllRemovals, deadline);
+  }
+
+  /** Makes every shard of the layer refuse lower epochs. Returns a stamp as {@link #put} does. */
+  long fence(Deadline deadline) {
+    LayerState.Builder state = LayerState.newBuilder().setLayer(layer).setEpoch(epoch);
+    Upkeep upkeep = Upkeep.newBuilder().setLayer(state).build();
+    return Collections.max(
+        router.onLayer(
+            layer,
+            deadline,
+            shard ->
+                Router.requireUnsplit(
+                        layer,
+                        shard,
+                        router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline))
+                    .getClock()));
+  }
+
+  private long rewrite(
+      List<Version> versions,
+      BiFunction<Rewrite.Builder, List<Version>, Rewrite.Builder> fill,
+      Deadline deadline) {
+    Function<Batch, Long> send =
+        batch -> {
+          Rewrite.Builder rewrite = Rewrite.newBuilder().setLayer(layer).setEpoch(epoch);
+          Upkeep upkeep =
+              Upkeep.newBuilder().setRewrite(fill.apply(rewrite, batch.versions())).build();
+          return router.leaderCall(batch.shard(), ShardCalls.UPKEEP, upkeep, deadline).getClock();
+        };
+    try {
+      return router
+          .routed(
+              deadline,
+              map -> Gate.map(router.lane(), REWRITES_AT_ONCE, batches(map, versions), send))
+          .stream()
+          .reduce(0L, Math::max);
+    } catch (Failure failure) {
+      throw failure.kind() == CONFLICT ? UNAVAILABLE.because(failure.getMessage()) : failure;
+    }
+  }
+
+  private List<Batch> batches(CatalogView map, List<Version> versions) {
+    List<Batch> batches = new ArrayList<>();
+    Shard shard = null;
+    long bytes = 0;
+    for (Version version : versions) {
+      long position = Keys.position(layer, version.getKey());
+      if (shard == null
+          || position < shard.getFrom()
+          || position >= shard.getTo()
+          || bytes >= BYTES_PER_REWRITE
+          || batches.getLast().versions().size() == RECORDS_PER_REWRITE) {
+        shard = map.shardAt(position);
+        batches.add(new Batch(shard.getId(), new ArrayList<>()));
+        bytes = 0;
+      }
+      batches.getLast().versions().add(version);
+      bytes += version.getSerializedSize();
+    }
+    return batches;
+  }
+}

@@ -1,0 +1,68 @@
+package org.branchgraph.core.sync;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.SyncProgress;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.compare.Ranges;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Stamps;
+
+/** Describes what a partner holds, for a source and for people. */
+final class Reports {
+  private Reports() {}
+
+  static Holdings holdings(CatalogView catalog, String origin) {
+    Holdings.Builder holdings =
+        Holdings.newBuilder().setCluster(Runs.cluster(catalog)).setOrigin(origin);
+    for (Copies.Held held : Copies.under(catalog, origin)) {
+      holdings
+          .addBranchesBuilder()
+          .setBranch(held.copy().getSource())
+          .setName(held.isHidden() ? "" : held.branch().getName().substring(origin.length() + 1))
+          .addAllPublished(Lists.transform(held.branch().getPublishedList(), Published::getStamp));
+    }
+    for (Arrival arrival : Arrival.under(catalog, origin + "/")) {
+      if (arrival.isPlaced()) {
+        holdings
+            .addUnfinishedBuilder()
+            .setRun(arrival.run())
+            .addAllMissing(Lists.transform(arrival.missing(), Ranges::of));
+      }
+    }
+    return holdings.build();
+  }
+
+  static SyncProgress progress(CatalogView catalog) {
+    SyncProgress.Builder progress = SyncProgress.newBuilder();
+    for (Branch mirror : catalog.branchesAfter("").filter(Branch::getMirror).toList()) {
+      Published last = mirror.getPublishedList().getLast();
+      progress
+          .addMirrorsBuilder()
+          .setName(mirror.getName())
+          .setStamp(last.getStamp())
+          .setSourceUnixMillis(Stamps.toUnixMicros(last.getStamp()) / 1000)
+          .setPublishedUnixMillis(Stamps.toUnixMicros(last.getSettledAt()) / 1000);
+    }
+    for (Arrival arrival : Arrival.under(catalog, "")) {
+      List<ChunkReceipt> received = arrival.received();
+      long missing =
+          arrival.missing().stream()
+              .mapToLong(gap -> Spans.lastHash(gap) + 1 - Keys.hash(gap.getFrom()))
+              .sum();
+      progress
+          .addIncomingBuilder()
+          .setName(Runs.mirrorName(arrival.delivery().getOrigin(), arrival.run()))
+          .setStamp(Runs.stamp(arrival.run()))
+          .setChunks(received.size())
+          .setRecords(received.stream().mapToLong(ChunkReceipt::getRecords).sum())
+          .setShare(Math.max(0, 1 - (double) missing / Spans.HASHES))
+          .setStatus(arrival.status());
+    }
+    return progress.build();
+  }
+}

@@ -1,0 +1,23 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Every step of sync may be repeated, so an unknown outcome is only a reason to call again. */
+final class Retries {
+  private Retries() {}
+
+  static <T> T update(Gateway gateway, Deadline deadline, Function<Catalog.Update, T> body) {
+    try {
+      return gateway.catalog().update(deadline, body);
+    } catch (Failure failure) {
+      throw failure.kind() == OUTCOME_UNKNOWN ? UNAVAILABLE.because(failure.getMessage()) : failure;
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.branchgraph.api.Run;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Ranges;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.Sum;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReadRequest;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one run into its layer. An owner's records, its links among them, go first; then they are
+ * read back and checked against the source's hash; only then is the owner's hash stored.
+ */
+final class RunWriter {
+  private final Gateway gateway;
+  private final Delivery delivery;
+  private final Run run;
+  private final Branch branch;
+  private final View base;
+  private final Lookups lookups;
+  private final LayerWriter writer;
+
+  /** The delivery must be the one that may write its layer, in this version of the catalog. */
+  RunWriter(Gateway gateway, CatalogView catalog, Delivery delivery) {
+    this.gateway = gateway;
+    this.delivery = delivery;
+    run = delivery.getRun();
+    branch = Snapshots.branch(catalog, delivery.getLayer());
+    base =
+        isFounding()
+            ? Snapshots.inherited(catalog, branch)
+            : Snapshots.view(catalog, branch, Snapshots.lastPublished(branch));
+    lookups = new Lookups(gateway);
+    writer = new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch());
+  }
+
+  View base() {
+    return base;
+  }
+
+  /** Leaves the hash of an owner that the span cuts to {@link #finish}. */
+  ChunkReceipt write(Span span, Cargo cargo, Deadline deadline) {
+    List<Version> records = cargo.getRecordsList();
+    if (!records.isEmpty()) {
+      List<ByteString> owned = ownedKeys(records);
+      Promise<Map<ByteString, ByteString>> reading =
+          gateway.lane().spawn(() -> atBase(owned, deadline));
+      long settled = writer.put(records, deadline);
+      List<Version> held = readBack(span, owned, settled, deadline);
+      Map<ByteString, ByteString> before = reading.await();
+      List<Trail.HashStep> steps =
+          gateway.lane().offload(() -> Trail.hashSteps(Trail.of(held, before::get))).await();
+      if (!Lists.transform(steps, step -> step.amount().toBytes())
+          .equals(cargo.getHashStepsList())) {
+        throw INVALID_ARGUMENT.because(
+            ("what this cluster holds for '%s' does not match the source's hashes; run `branchgraph"
+                    + " check` on both, then delete the mirror and sync again")
+                .formatted(Runs.mirrorName(delivery.getOrigin(), run)));
+      }
+      storeHashes(steps.stream().filter(step -> !isCut(span, step.anyKey())).toList(), deadline);
+    }
+    return ChunkReceipt.newBuilder()
+        .setSpan(span)
+        .setRecords(records.size())
+        .setEpoch(delivery.getEpoch())
+        .build();
+  }
+
+  /**
+   * Once every chunk is in, stores the hashes of the owners that span chunks. Chunks of different
+   * cuts may overlap, so their steps are not added up; the layer is asked instead.
+   */
+  void finish(Collection<ChunkReceipt> receipts, Deadline deadline) {
+    Set<String> cut = new TreeSet<>();
+    for (ChunkReceipt receipt : receipts) {
+      Stream.of(receipt.getSpan().getFrom(), receipt.getSpan().getTo())
+          .filter(Bounds::cutsOwner)
+          .forEach(bound -> cut.add(Keys.entity(bound)));
+    }
+    if (isFounding() && cut.isEmpty()) {
+      return;
+    }
+    // Stragglers from earlier runs could bring back versions that pruning has since removed.
+    long settled = writer.fence(deadline);
+    List<Trail.HashStep> steps = new ArrayList<>();
+    Gate.map(gateway.lane(), 16, List.copyOf(cut), id -> hashSteps(id, settled, deadline))
+        .forEach(steps::addAll);
+    steps.sort(Comparator.comparing(Trail.HashStep::anyKey, Spans.ORDER));
+    storeHashes(steps, deadline);
+  }
+
+  /**
+   * Removes what an abandoned run wrote, from every shard, after fencing its writers out. Ends by
+   * fencing out this epoch too, or a slower eraser could remove what the new run writes.
+   */
+  void erase(Deadline deadline) {
+    ReadRequest unpublished = unpublished(writer.fence(deadline), Long.MAX_VALUE - 1);
+    for (Span span = Spans.all(); span != null; ) {
+      Page page = readPage(unpublished, span, deadline);
+      writer.remove(
+          Lists.transform(page.getVersionsList(), each -> each.toBuilder().clearValue().build()),
+          deadline);
+      span = Spans.after(span, page);
+    }
+    new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch() + 1).fence(deadline);
+  }
+
+  private List<Trail.HashStep> hashSteps(String id, long settled, Deadline deadline) {
+    SortedMap<Long, Sum> amounts = new TreeMap<>();
+    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
+      Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
+      Map<ByteString, ByteString> before = atBase(ownedKeys(page.getVersionsList()), deadline);
+      Trail.of(page.getVersionsList(), before::get).forEach(trail -> trail.addTo(amounts));
+      span = Spans.after(span, page);
+    }
+    List<Trail.HashStep> steps = new ArrayList<>();
+    amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(Keys.header(id), stop, sum)));
+    return steps;
+  }
+
+  private void storeHashes(List<Trail.HashStep> steps, Deadline deadline) {
+    List<ByteString> keys = steps.stream().map(step -> Keys.ownerHash(step.anyKey())).toList();
+    List<@Nullable ByteString> stored = lookups.values(base, keys, deadline);
+    List<Version> hashes = new ArrayList<>(steps.size());
+    Sum hash = Sum.ZERO;
+    for (int i = 0; i < steps.size(); i++) {
+      boolean sameOwner = i > 0 && keys.get(i).equals(keys.get(i - 1));
+      hash = (sameOwner ? hash : Sum.parse(stored.get(i))).plus(steps.get(i).amount());
+      Version.Builder version =
+          Version.newBuilder().setKey(keys.get(i)).setStamp(steps.get(i).stamp());
+      hashes.add((hash.equals(Sum.ZERO) ? version : version.setValue(hash.toBytes())).build());
+    }
+    writer.put(hashes, deadline);
+  }
+
+  /** A new layer holds nothing but this run, so one scan does for all the keys. */
+  private List<Version> readBack(
+      Span span, List<ByteString> owned, long settled, Deadline deadline) {
+    List<Span> spans =
+        isFounding() ? List.of(Bounds.records(span)) : Lists.transform(owned, Spans::of);
+    return lookups.versions(unpublished(settled, Runs.stamp(run)), spans, deadline).stream()
+        .flatMap(List::stream)
+        .filter(each -> Keys.part(each.getKey()).isOwned())
+        .filter(
+            each ->
+                Keys.part(each.getKey()) != Part.CONTENT || Spans.contains(span, Bounds.of(each)))
+        .toList();
+  }
+
+  private Map<ByteString, ByteString> atBase(List<ByteString> keys, Deadline deadline) {
+    Map<ByteString, ByteString> present = new HashMap<>();
+    List<@Nullable ByteString> values = lookups.values(base, keys, deadline);
+    for (int i = 0; i < keys.size(); i++) {
+      ByteString value = values.get(i);
+      if (value != null) {
+        present.put(keys.get(i), value);
+      }
+    }
+    return present;
+  }
+
+  private ReadRequest unpublished(long settled, long until) {
+    return new Layer(branch.getId(), until, settled, true)
+        .request(List.of(), 0, false)
+        .setSince(isFounding() ? 0 : Snapshots.lastPublished(branch))
+        .setHistory(true)
+        .build();
+  }
+
+  private Page readPage(ReadRequest request, Span span, Deadline deadline) {
+    return gateway
+        .reader()
+        .readLayer(request.toBuilder().addSpans(span).build(), deadline)
+        .getPages(0);
+  }
+
+  private boolean isFounding() {
+    return branch.getPublishedCount() == 0;
+  }
+
+  private static boolean isCut(Span span, ByteString key) {
+    return (Bounds.cutsOwner(span.getFrom()) && Ranges.sameEntity(key, span.getFrom()))
+        || (Bounds.cutsOwner(span.getTo()) && Ranges.sameEntity(key, span.getTo()));
+  }
+
+  private static List<ByteString> ownedKeys(List<Version> records) {
+    List<ByteString> keys = new ArrayList<>(records.size());
+    for (Version record : records) {
+      ByteString key = record.getKey();
+      if (Keys.part(key).isOwned() && (keys.isEmpty() || !keys.getLast().equals(key))) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,69 @@
+package org.branchgraph.core.sync;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.MessageLite;
+import java.util.HexFormat;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.Roster;
+
+/** Facts about runs. */
+final class Runs {
+  private static final int STOPS_MAX = 1_000_000;
+
+  private Runs() {}
+
+  static long stamp(Run run) {
+    return run.getStopsList().getLast();
+  }
+
+  static boolean isNamed(Run run) {
+    return !run.getName().isEmpty();
+  }
+
+  /** Whether its base is an earlier stamp of the same branch. */
+  static boolean continues(Run run) {
+    return run.getBase().equals(run.getBranch());
+  }
+
+  static String mirrorName(String origin, Run run) {
+    return origin + "/" + run.getName();
+  }
+
+  /** What this cluster is called in runs and holdings; never 0. */
+  static long cluster(CatalogView catalog) {
+    return Hashing.xxh3_64().hashBytesToLong(Roster.clusterId(catalog).getBytes(UTF_8)) | 1;
+  }
+
+  static SourceBranch identity(long cluster, Branch branch) {
+    return SourceBranch.newBuilder()
+        .setCluster(cluster)
+        .setId(branch.getId())
+        .setForkedAt(branch.getForkedAt())
+        .build();
+  }
+
+  /** A short name for a message, the same on every node. */
+  static String fingerprint(MessageLite message) {
+    return HexFormat.of()
+        .formatHex(Hashing.xxh3_128().hashBytesTo128Bits(message.toByteArray()).toByteArray());
+  }
+
+  static void check(Run run) {
+    boolean sound =
+        run.getStopsCount() > 0
+            && run.getStopsCount() <= STOPS_MAX
+            && run.hasBase() == run.getBaseStamp() > 0
+            && run.getStops(0) > Math.max(0, run.getBaseStamp())
+            && Comparators.isInStrictOrder(run.getStopsList(), Long::compare);
+    if (!sound) {
+      throw INVALID_ARGUMENT.because("a run's stamps must rise from its base");
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.CutChunk;
+import org.branchgraph.api.CutChunkList;
+import org.branchgraph.api.CutRequest;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.PlanRequest;
+import org.branchgraph.api.Released;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** The source's end of sync. It keeps nothing but pins. */
+final class Source {
+  private static final int CHUNK_RECORDS_DEFAULT = 10_000;
+  private static final int PIECES_AT_ONCE = 8;
+  private static final int PIECES_MAX = 1024;
+  private static final int REPLY_BYTES = 4 << 20;
+
+  private final Gateway gateway;
+  private final Snapshots snapshots;
+
+  Source(Gateway gateway) {
+    this.gateway = gateway;
+    snapshots = new Snapshots(gateway);
+  }
+
+  SyncPlan plan(PlanRequest request, Deadline deadline) {
+    List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
+    if (request.getSince() != 0) {
+      gateway.views().requirePast(request.getSince());
+    }
+    List<NamedSnapshot> goals = snapshots.latest(branches, deadline);
+    // A fork made during the barrier should be among the stops.
+    gateway.catalog().refresh(deadline);
+    return Retries.update(gateway, deadline, update -> plan(update, request, goals));
+  }
+
+  private SyncPlan plan(Catalog.Update update, PlanRequest request, List<NamedSnapshot> goals) {
+    CatalogView catalog = update.unguarded();
+    Retained retained = new Retained(update);
+    for (NamedSnapshot goal : goals) {
+      Snapshot snapshot = goal.getSnapshot();
+      if (!retained.holds(Snapshots.branch(catalog, snapshot.getBranch()), snapshot.getStamp())) {
+        throw UNAVAILABLE.because("planning the sync took longer than retention; try again");
+      }
+    }
+    Planner planner = new Planner(catalog, retained, Runs.cluster(catalog), goals);
+    List<SyncPlan.Wave> waves =
+        request.hasHoldings()
+            ? planner.forPartner(request.getHoldings())
+            : planner.forFiles(request.getSince(), branch -> SyncPins.everSent(catalog, branch));
+    SyncPins pins = new SyncPins(update, request.getHoldings());
+    waves.forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
+    return SyncPlan.newBuilder().addAllWaves(waves).addAllGoals(goals).build();
+  }
+
+  Released release(Holdings holdings, Deadline deadline) {
+    gateway.catalog().refresh(deadline);
+    int pins =
+        Retries.update(
+            gateway,
+            deadline,
+            update ->
+                new SyncPins(update, holdings)
+                    .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
+    return Released.newBuilder().setPins(pins).build();
+  }
+
+  CutChunkList cut(CutRequest request, Deadline deadline) {
+    if (request.getPiecesCount() == 0 || request.getChunkSize() < 0) {
+      throw INVALID_ARGUMENT.because("ask for at least one piece, in chunks of below 2^31 records");
+    }
+    int records = request.getChunkSize() == 0 ? CHUNK_RECORDS_DEFAULT : request.getChunkSize();
+    List<CutRequest.Piece> pieces = request.getPiecesList().stream().limit(PIECES_MAX).toList();
+    List<Snapshot> read = new ArrayList<>();
+    for (CutRequest.Piece piece : pieces) {
+      Run run = piece.getRun();
+      Runs.check(run);
+      run.getStopsList().forEach(stop -> read.add(Snapshots.of(run.getBranch().getId(), stop)));
+      if (run.hasBase()) {
+        read.add(Snapshots.of(run.getBase().getId(), run.getBaseStamp()));
+      }
+    }
+    return snapshots.reading(read, deadline, catalog -> cut(catalog, pieces, records, deadline));
+  }
+
+  private CutChunkList cut(
+      CatalogView catalog, List<CutRequest.Piece> pieces, int records, Deadline deadline) {
+    CutChunkList.Builder reply = CutChunkList.newBuilder();
+    long bytes = 0;
+    for (List<CutRequest.Piece> some : Lists.partition(pieces, PIECES_AT_ONCE)) {
+      for (CutChunk chunk :
+          Gate.map(
+              gateway.lane(),
+              PIECES_AT_ONCE,
+              some,
+              each -> cut(catalog, each, records, deadline))) {
+        reply.addChunks(chunk);
+        bytes += chunk.getChunk().size();
+        if (bytes >= REPLY_BYTES) {
+          return reply.build();
+        }
+      }
+    }
+    return reply.build();
+  }
+
+  private CutChunk cut(
+      CatalogView catalog, CutRequest.Piece piece, int records, Deadline deadline) {
+    Run run = piece.getRun();
+    Branch branch = branch(catalog, run.getBranch());
+    View base =
+        run.hasBase()
+            ? Snapshots.view(catalog, branch(catalog, run.getBase()), run.getBaseStamp())
+            : Delta.NOTHING;
+    Span span = Bounds.span(piece.getRange());
+    Cutter.Cut cut =
+        new Cutter(gateway, base, run.getStopsList(), stop -> Snapshots.view(catalog, branch, stop))
+            .cut(span, records, deadline);
+    CutChunk.Builder chunk =
+        CutChunk.newBuilder()
+            .setChunk(
+                gateway
+                    .lane()
+                    .offload(() -> ChunkFormat.write(run, cut.span(), cut.cargo()))
+                    .await())
+            .setRecords(cut.cargo().getRecordsCount());
+    if (!cut.span().equals(span)) {
+      chunk.setRest(piece.getRange().toBuilder().setFrom(cut.span().getTo()));
+    }
+    return chunk.build();
+  }
+
+  private static Branch branch(CatalogView catalog, SourceBranch identity) {
+    Branch branch = Snapshots.branch(catalog, identity.getId());
+    if (!Runs.identity(Runs.cluster(catalog), branch).equals(identity)) {
+      throw NOT_FOUND.because("the run is of another cluster's branch, or of one that is gone");
+    }
+    return branch;
+  }
+}

@@ -1,0 +1,121 @@
+package org.branchgraph.core.sync;
+
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Stamps;
+
+/**
+ * The stamps that a source keeps readable for one partner, or for files: each run's last stamp,
+ * which is the next run's base, and its other stamps while it is under way.
+ */
+final class SyncPins {
+  private static final String OWNER = "/sync/";
+  private static final String BASE = "base/";
+  private static final String STOP = "stop/";
+
+  /** Nothing says which exports were applied, or by how many partners. */
+  private static final int EXPORTS_KEPT = 4;
+
+  /** A younger pin may belong to a run that the partner has not heard of yet. */
+  private static final long GRACE = 3600 * Stamps.SECOND;
+
+  private final Catalog.Update update;
+  private final Holdings holdings;
+  private final String infix;
+
+  /** Holdings of no cluster stand for files. */
+  SyncPins(Catalog.Update update, Holdings holdings) {
+    this.update = update;
+    this.holdings = holdings;
+    Limits.checkName("origin", holdings.getOrigin());
+    infix =
+        OWNER
+            + (isForFiles()
+                ? "files/"
+                : Long.toHexString(holdings.getCluster()) + "." + holdings.getOrigin() + "/");
+  }
+
+  static boolean everSent(CatalogView catalog, Branch branch) {
+    return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+  }
+
+  void pin(Run run) {
+    int branch = run.getBranch().getId();
+    run.getStopsList().forEach(stop -> put(branch, stop == Runs.stamp(run) ? BASE : STOP, stop));
+    if (run.hasBase() && !Runs.continues(run)) {
+      put(run.getBase().getId(), STOP, run.getBaseStamp());
+    } else if (run.hasBase()) {
+      put(branch, BASE, run.getBaseStamp());
+    }
+  }
+
+  /** Returns how many pins went. */
+  int releaseSuperseded(long cluster, long now) {
+    Set<Pin> needed = new HashSet<>();
+    Map<Integer, Long> furthest = new HashMap<>();
+    for (HeldBranch held : holdings.getBranchesList()) {
+      if (held.getBranch().getCluster() == cluster && held.getPublishedCount() > 0) {
+        long last = held.getPublishedList().getLast();
+        furthest.merge(held.getBranch().getId(), last, Math::max);
+        if (!held.getName().isEmpty()) {
+          needed.add(pin(held.getBranch().getId(), last));
+        }
+      }
+    }
+    for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
+      Run run = unfinished.getRun();
+      needed.add(pin(run.getBase().getId(), run.getBaseStamp()));
+      run.getStopsList().forEach(stop -> needed.add(pin(run.getBranch().getId(), stop)));
+    }
+    Map<String, Pin> mine = Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), this::isMine);
+    Map<Integer, Integer> newer = new HashMap<>();
+    int released = 0;
+    for (Map.Entry<String, Pin> entry : List.copyOf(mine.entrySet()).reversed()) {
+      Pin pin = entry.getValue();
+      boolean kept =
+          entry.getKey().contains(infix + BASE)
+              && (isForFiles()
+                  ? newer.merge(pin.getBranch(), 1, Integer::sum) <= EXPORTS_KEPT
+                  : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), now - GRACE));
+      if (!kept && !needed.contains(pin)) {
+        update.remove(Table.PINS, entry.getKey());
+        released++;
+      }
+    }
+    return released;
+  }
+
+  private boolean isMine(String key) {
+    return key.startsWith(infix, key.indexOf('/'));
+  }
+
+  private boolean isForFiles() {
+    return holdings.getCluster() == 0;
+  }
+
+  private void put(int branch, String kind, long stamp) {
+    String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp);
+    if (update.get(Table.PINS, key) == null) {
+      update.put(Table.PINS, key, pin(branch, stamp));
+    }
+  }
+
+  private static Pin pin(int branch, long stamp) {
+    return Pin.newBuilder().setBranch(branch).setStamp(stamp).build();
+  }
+}
