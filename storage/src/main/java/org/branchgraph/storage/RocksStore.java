@@ -17,6 +17,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -139,11 +140,45 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void reclaim(KeyRange range) {
+    compact(range.column(), range.from(), range.to());
+    if (range.column() == Column.CONTENT) {
+      repackBlobs();
+    }
+  }
+
+  /**
+   * A blob file mixes the content of all shards, and goes only when the last of it is dead or has
+   * moved. Compactions move only the oldest files' blobs, so once much is dead this moves them all.
+   */
+  private synchronized void repackBlobs() {
+    ColumnFamilyHandle family = family(Column.CONTENT);
+    long dead = property(family, "live-blob-file-garbage-size");
+    if (dead > Tuning.DEAD_BLOBS_SHARE_MAX * property(family, "live-blob-file-size")) {
+      moveOldestBlobs(1);
+      try {
+        compact(Column.CONTENT, null, null);
+      } finally {
+        moveOldestBlobs(Tuning.MOVING_BLOBS_SHARE);
+      }
+    }
+  }
+
+  private void moveOldestBlobs(double share) {
+    try {
+      db.setOptions(
+          family(Column.CONTENT),
+          MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(share).build());
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  private void compact(Column column, byte @Nullable [] from, byte @Nullable [] to) {
     try (CompactRangeOptions options =
         new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
-      db.compactRange(family(range.column()), range.from(), range.to(), options);
+      db.compactRange(family(column), from, to, options);
     } catch (RocksDBException e) {
       throw new IOError(e);
     }

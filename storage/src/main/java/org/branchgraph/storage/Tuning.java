@@ -24,6 +24,11 @@ final class Tuning implements AutoCloseable {
   /** In the order of their families. RocksDB demands a default family, which serves as META. */
   static final List<Column> COLUMNS = List.of(Column.META, Column.GRAPH, Column.CONTENT);
 
+  /** Compactions rewrite the live blobs of this share of the blob files, the oldest. */
+  static final double MOVING_BLOBS_SHARE = 0.25;
+
+  static final double DEAD_BLOBS_SHARE_MAX = 0.35;
+
   private static final int POSITION_BYTES = Long.BYTES;
   private static final long MIB = 1 << 20;
   private static final int BUFFERS_PER_COLUMN = 4;
@@ -97,6 +102,7 @@ final class Tuning implements AutoCloseable {
                   .setBlobFileSize(64 * MIB)
                   .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                   .setEnableBlobGarbageCollection(true)
+                  .setBlobGarbageCollectionAgeCutoff(MOVING_BLOBS_SHARE)
                   .setBlobGarbageCollectionForceThreshold(0.5));
     };
   }

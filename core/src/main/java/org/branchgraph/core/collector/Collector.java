@@ -1,12 +1,15 @@
 package org.branchgraph.core.collector;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.collector.mark.MarkWorker;
 import org.branchgraph.core.collector.mark.ScanService;
 import org.branchgraph.core.collector.prune.Pruner;
 import org.branchgraph.core.collector.prune.Reclaimer;
 import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -16,16 +19,27 @@ public final class Collector {
 
   /** Call before the lanes get any work, with one gate for each; the control lane's comes first. */
   public static void install(List<Gatekeeper.Gate> gates, Store store) {
-    for (Gatekeeper.Gate gate : gates) {
-      Gateway gateway = gate.gateway();
-      Pace pace = new Pace(gateway.lane(), gate.replicas());
-      new ScanService(gateway, gate.replicas(), store, pace).start();
-      new Pruner(gateway, gate.replicas(), store, pace).start();
-      new Reclaimer(gateway.lane(), gate.replicas(), store).start();
-    }
     Gateway control = gates.getFirst().gateway();
+    // Apart, so that a long mark cannot hold up pruning.
+    Pace marking = new Pace(control.lane(), () -> commitsApplied(control.lane(), gates));
+    Pace pruning = new Pace(control.lane(), () -> commitsApplied(control.lane(), gates));
+    for (Gatekeeper.Gate gate : gates) {
+      new ScanService(gate.gateway(), gate.replicas(), store, marking).start();
+      new Pruner(gate.gateway(), gate.replicas(), store, pruning).start();
+      new Reclaimer(gate.gateway().lane(), gate.replicas(), store).start();
+    }
     new Gatekeeper(control, gates).start();
     new MarkWorker(control, () -> Budget.of(control.catalog().view()).markBytes()).start();
     new Coordinator(control).start();
+  }
+
+  private static long commitsApplied(Lane control, List<Gatekeeper.Gate> gates) {
+    long commits = 0;
+    for (Gatekeeper.Gate gate : gates) {
+      Supplier<Long> count =
+          () -> gate.replicas().all().stream().mapToLong(Replica::commitsApplied).sum();
+      commits += control.on(gate.gateway().lane(), count).await();
+    }
+    return commits;
   }
 }

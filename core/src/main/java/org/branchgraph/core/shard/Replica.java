@@ -184,6 +184,11 @@ public final class Replica implements StateMachine {
     return state.freedBytes;
   }
 
+  /** Since it opened, whether it led or followed. */
+  public long commitsApplied() {
+    return state.commitsApplied;
+  }
+
   public void reclaiming() {
     state.freedBytes = 0;
   }

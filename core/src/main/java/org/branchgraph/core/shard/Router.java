@@ -38,6 +38,7 @@ public final class Router {
   private static final long PROBE_PERIOD_MILLIS = 50;
   private static final long PROBE_MILLIS = 2000;
   private static final long FIRST_TRY_MILLIS = 700;
+  private static final int SLOW_FIRST_TRY = 3;
   private static final int BYTES_PER_MILLI = 4096;
 
   /** What is known of one shard's leader. */
@@ -113,7 +114,18 @@ public final class Router {
   /** Calls the leader, as often as it takes. The call must be safe to repeat. */
   public <Q extends MessageLite, R extends MessageLite> R leaderCall(
       int shard, Method<Q, R> method, Q request, Deadline deadline) {
-    for (int tries = 0; ; tries++) {
+    return leaderCall(shard, method, request, deadline, 0);
+  }
+
+  /** As {@link #leaderCall}, for background work that may be kept waiting some seconds. */
+  public <Q extends MessageLite, R extends MessageLite> R slowLeaderCall(
+      int shard, Method<Q, R> method, Q request, Deadline deadline) {
+    return leaderCall(shard, method, request, deadline, SLOW_FIRST_TRY);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R leaderCall(
+      int shard, Method<Q, R> method, Q request, Deadline deadline, int firstTry) {
+    for (int tries = firstTry; ; tries++) {
       String leader = leaderOf(shard, deadline);
       Promise<R> reply = send(leader, shard, method, request, oneTry(deadline, tries, request));
       Failure failure = reply.settle();

@@ -33,8 +33,10 @@ final class ShardState {
   private final Map<Integer, LayerState> layers = new TreeMap<>();
   private Progress progress = Progress.getDefaultInstance();
 
-  /** This replica's own estimate; no part of what they agree on. */
+  /** These two are this replica's own figures, and no part of what all agree on. */
   long freedBytes;
+
+  long commitsApplied;
 
   ShardState(Store store, MetaKeys keys, Locks locks) {
     this.store = store;
@@ -175,6 +177,7 @@ final class ShardState {
           .addSequences(attempt.id().getSequence())
           .addAttempts(attempt.number())
           .addStamps(stamp);
+      commitsApplied++;
       long noted = -1;
       for (Version write : writes) {
         StoredValues.put(batch, layer, write, stamp);

@@ -132,7 +132,7 @@ class RevivalTest {
     Scene.play(
         scene -> {
           List<Long> stamps = new ArrayList<>();
-          sweepChain(scene, () -> stamps.add(scene.main.read(SimTransaction::snapshot)));
+          sweepChain(scene, () -> stamps.add(Scene.now(scene.main)));
           assertThat(entitiesAt(scene.main, stamps.getFirst())).hasSize(4);
         });
   }

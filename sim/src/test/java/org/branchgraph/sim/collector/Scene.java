@@ -16,6 +16,7 @@ import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
+import org.branchgraph.api.Scan;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.collector.sweep.Advice;
@@ -96,7 +97,16 @@ final class Scene {
 
   /** The branch's entities but {@code root}. It rescues none, and checks that links are whole. */
   static List<String> entities(SimBranch branch) {
-    return entitiesAt(branch, branch.read(SimTransaction::snapshot));
+    return entitiesAt(branch, now(branch));
+  }
+
+  /** A strong scan that matches nothing moves past every commit, and holds no entity. */
+  static long now(SimBranch branch) {
+    return branch.read(
+        tx -> {
+          tx.scan(Scan.newBuilder().setType("none"));
+          return tx.snapshot();
+        });
   }
 
   static List<String> entitiesAt(SimBranch branch, long stamp) {

@@ -35,7 +35,7 @@ final class Fingerprints {
     return (int) ((fingerprint >>> 32) * workers >>> 32);
   }
 
-  static long firstHash(int worker, int workers) {
-    return Math.ceilDiv(Spans.HASHES * worker, workers);
+  static long firstHash(int slice, int slices) {
+    return Math.ceilDiv(Spans.HASHES * slice, slices);
   }
 }

@@ -142,7 +142,8 @@ public final class Mark implements AutoCloseable {
           byShard.forEach(
               (shard, request) -> {
                 NamesRequest asked = request.setLayer(layer).build();
-                ids.addAll(router.leaderCall(shard, MarkCalls.NAMES, asked, deadline).getIdsList());
+                ids.addAll(
+                    router.slowLeaderCall(shard, MarkCalls.NAMES, asked, deadline).getIdsList());
               });
           return ids;
         });

@@ -12,9 +12,11 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.Turns;
+import org.branchgraph.core.collector.scan.Walk;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -27,7 +29,10 @@ import org.branchgraph.core.transaction.Gateway;
 
 /** One worker's part in one mark: it loads its share from the shards, then traces it. */
 final class MarkShare {
-  private static final int SCANS_AT_ONCE = 6;
+  /** Hashes are scanned in slices, so that a few large shards can still use many cores. */
+  private static final int SLICES_MIN = 24;
+
+  private static final int SCANS_AT_ONCE = 12;
   private static final long POLL_MILLIS = 200;
 
   /** A deep, narrow graph crosses workers in tiny batches, which are not worth a thread's wake. */
@@ -114,11 +119,17 @@ final class MarkShare {
   }
 
   private void loadAndTrace() {
-    List<Shard> shards = new ArrayList<>(catalog.shards());
-    shards.removeIf(shard -> !mayHoldShare(shard));
+    int slices = plan.getWorkersCount() * Math.ceilDiv(SLICES_MIN, plan.getWorkersCount());
+    int mine = slices / plan.getWorkersCount();
+    List<ScanRequest> scans = new ArrayList<>();
+    for (Shard shard : catalog.shards()) {
+      IntStream.range(index * mine, (index + 1) * mine)
+          .filter(slice -> mayHold(shard, slice, slices))
+          .forEach(slice -> scans.add(request(shard, slice, slices)));
+    }
     // So that the scans under way at one time fall on different nodes.
-    Collections.shuffle(shards, lane.random());
-    Parallel.forEach(lane, shards, SCANS_AT_ONCE, this::load);
+    Collections.shuffle(scans, lane.random());
+    Parallel.forEach(lane, scans, SCANS_AT_ONCE, this::load);
     withGraph(
         true,
         graph -> {
@@ -130,37 +141,45 @@ final class MarkShare {
     trace();
   }
 
-  private boolean mayHoldShare(Shard shard) {
+  private static boolean mayHold(Shard shard, int slice, int slices) {
     int layer = Keys.layerAt(shard.getFrom());
     long start = Keys.firstPosition(layer);
     return Keys.layerAt(shard.getTo() - 1) != layer
-        || (shard.getFrom() < start + Fingerprints.firstHash(index + 1, plan.getWorkersCount())
-            && shard.getTo() > start + Fingerprints.firstHash(index, plan.getWorkersCount()));
+        || (shard.getFrom() < start + Fingerprints.firstHash(slice + 1, slices)
+            && shard.getTo() > start + Fingerprints.firstHash(slice, slices));
+  }
+
+  private ScanRequest request(Shard shard, int slice, int slices) {
+    return ScanRequest.newBuilder()
+        .setFrom(ByteString.copyFrom(Longs.toByteArray(shard.getFrom())))
+        .setTo(shard.getTo())
+        .setSlice(slice)
+        .setSlices(slices)
+        .setOld(plan.getOld())
+        .build();
   }
 
   /** Goes by position, so that it follows a shard that splits or moves meanwhile. */
-  private void load(Shard range) {
-    ScanRequest.Builder request =
-        ScanRequest.newBuilder()
-            .setFrom(ByteString.copyFrom(Longs.toByteArray(range.getFrom())))
-            .setTo(range.getTo())
-            .setWorker(index)
-            .setWorkers(plan.getWorkersCount())
-            .setOld(plan.getOld());
-    for (long at = range.getFrom(); at < range.getTo(); ) {
-      ScanPage page = scan(at, request.build());
+  private void load(ScanRequest first) {
+    for (ScanRequest request = first; position(request) < request.getTo(); ) {
+      ScanPage page = scan(request);
       add(page);
-      request.setFrom(page.getResume());
-      at = Longs.fromByteArray(page.getResume().toByteArray());
+      request = request.toBuilder().setFrom(page.getResume()).build();
     }
   }
 
-  private ScanPage scan(long position, ScanRequest request) {
+  private static long position(ScanRequest request) {
+    return Walk.position(request.getFrom().toByteArray());
+  }
+
+  private ScanPage scan(ScanRequest request) {
     Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
     Router router = gateway.router();
     return router.routed(
         deadline,
-        map -> router.leaderCall(map.shardAt(position).getId(), MarkCalls.SCAN, request, deadline));
+        map ->
+            router.slowLeaderCall(
+                map.shardAt(position(request)).getId(), MarkCalls.SCAN, request, deadline));
   }
 
   private void add(ScanPage page) {

@@ -41,6 +41,7 @@ public final class ScanService {
     replica.requireHolds(Walk.position(from));
     long end = Math.min(request.getTo(), replica.shard().getTo());
     return pace.run(
+        gateway.lane(),
         () -> {
           try (Walk walk = new Walk(store, from, end)) {
             return new ShardScan(walk, branches, request).page(end);
@@ -64,6 +65,7 @@ public final class ScanService {
         .getEntitiesList()
         .forEach(entity -> replica.requireHolds(Fingerprints.position(layer, entity)));
     return pace.run(
+        gateway.lane(),
         () -> {
           Names.Builder names = Names.newBuilder();
           request.getEntitiesList().forEach(entity -> name(layer, entity, names));

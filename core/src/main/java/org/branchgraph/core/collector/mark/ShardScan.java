@@ -39,8 +39,8 @@ final class ShardScan {
 
   /** The walk ends at that position. */
   ScanPage page(long end) {
-    long firstHash = Fingerprints.firstHash(request.getWorker(), request.getWorkers());
-    long endHash = Fingerprints.firstHash(request.getWorker() + 1, request.getWorkers());
+    long firstHash = Fingerprints.firstHash(request.getSlice(), request.getSlices());
+    long endHash = Fingerprints.firstHash(request.getSlice() + 1, request.getSlices());
     while (walk.valid() && walk.steps() < STEPS_PER_PAGE) {
       int layer = Keys.layerAt(walk.position());
       long hash = walk.position() - Keys.firstPosition(layer);

@@ -113,7 +113,7 @@ final class ShardPruning {
     for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
       Stop from = stop;
       Gleaning gleaning = new Gleaning(layer -> holds.needs(layer, horizon));
-      stop = pace.run(() -> glean(gleaning, starts, width, from));
+      stop = pace.run(gateway.lane(), () -> glean(gleaning, starts, width, from));
       gleaning.finds().forEach(this::remove);
     }
   }

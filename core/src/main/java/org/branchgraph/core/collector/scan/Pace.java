@@ -1,51 +1,61 @@
 package org.branchgraph.core.collector.scan;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.shard.Replicas;
 
 /**
- * Runs a lane's background scans on worker threads: at full speed while its shards are quiet, and
- * one at a time, with rests, while they are busy with commits.
+ * Runs one kind of background scan on a node's worker threads: all at once while the node is quiet,
+ * one at a time while it applies commits, and with longer rests the more of them it applies.
  */
 public final class Pace {
-  private static final long SAMPLE_MILLIS = 250;
-  private static final long BUSY_COMMITS_PER_SAMPLE = 25;
-  private static final int REST_PER_WORK = 4;
+  private static final long SAMPLE_MILLIS = 500;
+  private static final long QUIET_COMMITS_PER_SECOND = 20;
+  private static final double COMMITS_PER_SECOND_PER_REST = 3000;
+  private static final double REST_PER_WORK_MAX = 4;
+  private static final long REST_MILLIS_MAX = 250;
 
-  private final Lane lane;
-  private final Replicas replicas;
+  private final Lane control;
+  private final LongSupplier commitsApplied;
   private final Turns turns = new Turns();
   private long commits;
-  private boolean busy;
+  private long commitsPerSecond;
   private long restUntilNanos;
 
-  public Pace(Lane lane, Replicas replicas) {
-    this.lane = lane;
-    this.replicas = replicas;
-    restUntilNanos = lane.nanos();
-    lane.every(SAMPLE_MILLIS, this::sample);
+  /** The count is asked for in a fiber of the control lane. */
+  public Pace(Lane control, LongSupplier commitsApplied) {
+    this.control = control;
+    this.commitsApplied = commitsApplied;
+    restUntilNanos = control.nanos();
+    control.every(SAMPLE_MILLIS, this::sample);
   }
 
-  /** The work should take some milliseconds. */
-  public <T> T run(Supplier<T> work) {
-    return busy ? turns.take(() -> restAndRun(work)) : lane.offload(work).await();
+  /** Call it in a fiber of the given lane. The work should take some milliseconds. */
+  public <T> T run(Lane lane, Supplier<T> work) {
+    return lane.on(control, () -> run(work)).await();
+  }
+
+  private <T> T run(Supplier<T> work) {
+    return commitsPerSecond <= QUIET_COMMITS_PER_SECOND
+        ? control.offload(work).await()
+        : turns.take(() -> restAndRun(work));
   }
 
   private <T> T restAndRun(Supplier<T> work) {
-    long restMillis = (restUntilNanos - lane.nanos()) / 1_000_000;
+    long restMillis = (restUntilNanos - control.nanos()) / 1_000_000;
     if (restMillis > 0) {
-      lane.sleep(Math.min(restMillis, SAMPLE_MILLIS));
+      control.sleep(Math.min(restMillis, REST_MILLIS_MAX));
     }
-    long began = lane.nanos();
-    T result = lane.offload(work).await();
-    restUntilNanos = lane.nanos() + REST_PER_WORK * (lane.nanos() - began);
+    long began = control.nanos();
+    T result = control.offload(work).await();
+    double rests = Math.min(REST_PER_WORK_MAX, commitsPerSecond / COMMITS_PER_SECOND_PER_REST);
+    restUntilNanos = control.nanos() + (long) (rests * (control.nanos() - began));
     return result;
   }
 
   private void sample() {
     long before = commits;
-    commits = replicas.all().stream().mapToLong(replica -> replica.load().commits()).sum();
-    busy = commits - before >= BUSY_COMMITS_PER_SAMPLE;
+    commits = commitsApplied.getAsLong();
+    commitsPerSecond = (commits - before) * 1000 / SAMPLE_MILLIS;
   }
 }
