@@ -56,7 +56,10 @@ final class SnapshotDownload extends SnapshotCopier {
       spool.write(first, this::fetch);
     } catch (CancellationException brokenOff) {
       setError(RaftError.ECANCELED, "the transfer broke off");
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
+      LOG.warn("cannot take a snapshot of group {}: {}", member.group(), e.getMessage());
+      setError(RaftError.ECANCELED, "the snapshot could not be spooled");
+    } catch (RuntimeException e) {
       setError(RaftError.ECANCELED, "the transfer failed");
       member.host().alarm().failed(e);
     }

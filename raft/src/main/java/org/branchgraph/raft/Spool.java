@@ -49,6 +49,7 @@ final class Spool {
         if (file.size() - synced > UNSYNCED_BYTES_MAX) {
           file.force(false);
           synced = file.size();
+          requireRoomToLoad(synced);
         }
       }
       file.force(true);
@@ -80,6 +81,13 @@ final class Spool {
   void discard() throws IOException {
     if (!isLoading()) {
       Files.deleteIfExists(path);
+    }
+  }
+
+  /** Gives up before the disk is full, which would stop the log and with it the node. */
+  private void requireRoomToLoad(long spooledBytes) throws IOException {
+    if (path.toFile().getUsableSpace() < spooledBytes) {
+      throw new IOException("the disk has no room for it twice over; free some space");
     }
   }
 
