@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
@@ -177,6 +178,18 @@ class TransactionTrapsTest {
           assertThat(tx.linksTo(stage.right)).isEmpty();
           tx.set(stage.left, Map.of("level", 1));
           stage.main.write(other -> other.link("root", "feeds", stage.right));
+
+          assertThat(codeOf(tx::commit)).isEqualTo(CONFLICT);
+        });
+  }
+
+  @Test
+  void aPutThatChangesNothingStillChecksWhatWasRead() {
+    Stage.play(
+        stage -> {
+          SimTransaction tx = stage.via(2).strong();
+          tx.put(stage.left, "", Map.of("level", tx.number(stage.right, "level") + 1), ByteString.EMPTY);
+          stage.main.write(other -> List.of(stage.left, stage.right).forEach(id -> other.set(id, Map.of("level", 1))));
 
           assertThat(codeOf(tx::commit)).isEqualTo(CONFLICT);
         });
