@@ -55,7 +55,7 @@ public final class Nemesis {
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
   private boolean wiping;
-  private boolean clockIsWild;
+  
   private boolean stopped;
 
   private Nemesis(SimCluster cluster, Set<Fault> faults) {
@@ -117,7 +117,7 @@ public final class Nemesis {
       case DELAY -> forAWhile(this::delay, () -> network.setDelay(0, 0));
       case STALLS -> forAWhile(() -> stall(node, between(0.01, 0.2)), () -> stall(node, 0));
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
-      case CLOCK_JUMP -> jumpClock(node);
+      case CLOCK_JUMP -> jumpClock(cluster.node((int) (world.seed() % cluster.nodes().size())));
       case USURPER -> cluster.replication().usurp(anyGroup(), node.address());
       case LAGGARD -> lag(node);
       case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
@@ -182,19 +182,19 @@ public final class Nemesis {
     node.host().setStallChance(chance);
   }
 
-  /** One at a time: nothing can tell the time if most clocks are far off. */
+  /** Always on the same node: nothing can tell the time if most clocks are far off. */
   private void jumpClock(SimNode node) {
-    if (clockIsWild || cluster.nodes().size() < 3) {
+    if ( cluster.nodes().size() < 3) {
       return;
     }
-    clockIsWild = true;
+    
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
     node.host().setClockError(error);
     if (world.chance(0.5)) {
       alone(node, () -> forAWhile(node::crash, node::start));
     }
     forAWhile(() -> {}, () -> node.host().setClockError(0));
-    clockIsWild = false;
+    
   }
 
   private void lag(SimNode node) {

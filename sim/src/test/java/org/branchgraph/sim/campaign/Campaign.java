@@ -83,8 +83,8 @@ final class Campaign {
 
   /** Each run has its own mix, so that some runs press hard on a few entities. */
   private List<Promise<Done>> startUsers() {
-    List<Workload> mix = new ArrayList<>(List.of(this::audit));
-    for (int i = 0; i < 4; i++) {
+    List<Workload> mix = new ArrayList<>(List.of(this::audit, workloads.get(world.random().nextInt(4))));
+    for (int i = 0; i < 3; i++) {
       mix.add(world.pick(workloads));
     }
     List<Promise<Done>> users = new ArrayList<>();

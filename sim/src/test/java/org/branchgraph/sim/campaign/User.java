@@ -1,5 +1,7 @@
 package org.branchgraph.sim.campaign;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.Begin;
@@ -20,7 +22,8 @@ record User(
     SimBranch branch,
     long retentionMillis,
     Predicate<SimBranch> mayBeDeleted) {
-  private static final long CLOCK_ERROR_MILLIS = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(User.class);
+private static final long CLOCK_ERROR_MILLIS = 1000;
 
   /** Now and then it claims to be a retry, which makes it queue for what it reads. */
   Recorded strong() {
@@ -53,7 +56,8 @@ record User(
     try {
       work.run();
     } catch (ClientError error) {
-      boolean excused =
+      LOG.debug("User {} on {}: {}", number, branch, error.getMessage());
+boolean excused =
           switch (error.code()) {
             case CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
             case NOT_FOUND, EXPIRED -> mayBeDeleted.test(branch);
