@@ -26,6 +26,7 @@ public final class Transactions {
   private final Set<Transaction> open = new LinkedHashSet<>();
   private long lastSequence;
   private long floor;
+private boolean floorKnown;
 
   Transactions(Gateway gateway, long name) {
     this.gateway = gateway;
@@ -98,9 +99,9 @@ public final class Transactions {
 
   /** A restart forgets the fences, but they all lie before it. */
   long floor() {
-    if (floor == 0) {
-      floor = gateway.clock().now();
-    }
+    if (!floorKnown) {
+floorKnown = gateway.clock().isAgreed();
+floor = Math.max(floor, gateway.clock().now()); }
     return floor;
   }
 

@@ -1,5 +1,8 @@
 package org.branchgraph.sim.client;
 
+import org.branchgraph.api.Pass;
+import org.branchgraph.api.RunPassRequest;
+import org.branchgraph.api.CollectorGrpc;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import io.grpc.MethodDescriptor;
@@ -77,6 +80,19 @@ public final class SimClient {
   public void deleteBranch(String name) {
     BranchName request = named(name).toBuilder().setRequestId(world.random().nextLong()).build();
     call(BranchesGrpc.getDeleteBranchMethod(), request);
+  }
+
+  /** Has the collector make one pass, and waits for it. */
+  public Pass collect(boolean dryRun) {
+    RunPassRequest.Builder request =
+        RunPassRequest.newBuilder().setRequestId(world.random().nextLong()).setDryRun(dryRun);
+    while (true) {
+      Pass pass = call(CollectorGrpc.getRunPassMethod(), request.build());
+      if (pass.getPhase() == Pass.Phase.DONE) {
+        return pass;
+      }
+      request.setNode(pass.getNode());
+    }
   }
 
   /** Makes a unary call, again and again while the cluster is unavailable, up to the timeout. */

@@ -1,5 +1,9 @@
 package org.branchgraph.sim.campaign;
 
+import com.google.common.collect.Sets;
+import org.branchgraph.sim.model.Mirrors;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.sim.client.SimWorkers;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_JUMP;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_SKEW;
 import static org.branchgraph.sim.Nemesis.Fault.CRASH;
@@ -29,10 +33,12 @@ final class Campaign {
 
   private static final long STORM_MILLIS = 25_000;
   private static final long CALM_MILLIS = 3000;
-  private static final int USERS = 6;
+  private static final int USERS = 5;
+private static final int PASSES_MAX = 4;
   private static final int COMMITS_IN_CALM_MIN = 10;
   private static final Set<Fault> HARMLESS = Set.of(SPLIT, MOVE, CLOCK_SKEW);
-  private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP);
+  private static final Set<Fault> OF_THE_PARTNER = Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
+private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP);
 
   private final World world;
   private final SimCluster cluster;
@@ -41,7 +47,9 @@ final class Campaign {
   private final SimBranch main;
   private final Branching branching;
   private final List<Workload> workloads = new ArrayList<>();
-  private List<Episode> episodes = List.of();
+  private final Garbage garbage = new Garbage();
+private final List<Promise<Done>> users = new ArrayList<>();
+private List<Episode> episodes = List.of();
   private boolean over;
 
   Campaign(World world, SimSpec spec) {
@@ -50,25 +58,29 @@ final class Campaign {
     cluster = SimCluster.start(world, spec);
     main = cluster.client().branch("main");
     branching = new Branching(main);
-    workloads.addAll(List.of(new Ring(), new Reservoirs(), new Sluices(), new Churn()));
-    if (retentionMillis < STORM_MILLIS) {
-      workloads.add(new Garbage());
-    }
+    workloads.addAll(List.of(new Ring(), new Reservoirs(), new Sluices(), new Churn(), garbage));
+    
   }
 
   void play(Set<Fault> faults, long meanGapMillis) {
     Graph first = main.read(Query::readThoroughly);
     setUp();
-    List<Promise<Done>> users = startUsers();
+    List<Nemesis> nemeses = new ArrayList<>();
+    if (world.chance(0.3)) {
+      nemeses.add(startMirroring(Sets.intersection(faults, OF_THE_PARTNER), meanGapMillis));
+    }
+    startUsers();
     Nemesis nemesis = Nemesis.start(cluster, faults, meanGapMillis);
+    nemeses.addFirst(nemesis);
     world.sleep(STORM_MILLIS);
-    nemesis.stop();
+    nemeses.forEach(Nemesis::stop);
     episodes = nemesis.episodes();
     demandProgress();
     over = true;
     Promise.awaitAll(users);
-    readEveryBranch();
     history.resolve(unused -> world.chance(0.05));
+readEveryBranch();
+if (collects()) { demandCollection(); }
     history.judge(main.id(), first, this::ranConnected, tx -> troubleAround(tx).isEmpty());
   }
 
@@ -82,33 +94,46 @@ final class Campaign {
   }
 
   /** Each run has its own mix, so that some runs press hard on a few entities. */
-  private List<Promise<Done>> startUsers() {
-    List<Workload> mix = new ArrayList<>(List.of(this::audit, workloads.get(world.random().nextInt(4))));
+  private void startUsers() {
+    List<Workload> recorded = workloads.subList(0, workloads.indexOf(garbage));
+List<Workload> mix = new ArrayList<>(List.of(this::audit, world.pick(recorded)));
     for (int i = 0; i < 3; i++) {
-      mix.add(world.pick(workloads));
+      mix.add(world.pick(recorded));
     }
-    List<Promise<Done>> users = new ArrayList<>();
-    for (int number = 1; number <= USERS; number++) {
-      users.add(startUser(number, mix, 250));
+    for (int i = 0; i < USERS; i++) {
+      startUser(mix, 300);
     }
-    users.add(startUser(USERS + 1, List.of(branching), 3000));
-    users.add(startUser(USERS + 2, List.of(workloads.getLast()), 200));
-    return users;
+    startUser(List.of(branching), 3000);
+    if (collects()) {
+      startUser(List.of(garbage), 200);
+      startUser(List.of(user -> user.client().collect(false)), world.pick(List.of(500L, 3000L)));
+    }
+  }
+
+  private boolean collects() {
+    return retentionMillis < STORM_MILLIS;
+  }
+
+  private Nemesis startMirroring(Set<Fault> faults, long meanGapMillis) {
+    Mirroring mirroring = new Mirroring(Mirrors.of(cluster));
+    workloads.add(mirroring);
+    startUser(List.of(mirroring), 1500);
+    startUser(List.of(mirroring::peek), 500);
+    return Nemesis.start(mirroring.mirrors().partner(), faults, meanGapMillis);
   }
 
   /** Users start on a common beat now and then, since races need commits to meet. */
-  private Promise<Done> startUser(int number, List<Workload> mix, long beatMillis) {
+  private void startUser(List<Workload> mix, long beatMillis) {
+int number = users.size() + 1;
     SimClient client = cluster.client().withTimeout(world.pick(List.of(1500L, 4000L, 10_000L)));
-    return world.start(
+    users.add(world.start(
         () -> {
           while (!over) {
             world.sleep(world.chance(0.3) ? 0 : beatMillis - world.millis() % beatMillis);
             List<SimBranch> alive = branching.alive();
             int busy = (int) (world.millis() / beatMillis % 2 * (alive.size() - 1));
             SimBranch branch = world.chance(0.7) ? alive.get(busy) : world.pick(alive);
-            step(world.pick(mix), user(number, client, branch));
-          }
-        });
+            step(world.pick(mix), user(number, client, branch)); } }));
   }
 
   private void step(Workload workload, User user) {
@@ -150,6 +175,19 @@ final class Campaign {
       audit(user.strong());
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
       workloads.forEach(workload -> workload.finish(user));
+    }
+    Inspector inspector = new Inspector(cluster.client().remote(), new SimWorkers(world, 2));
+    assertThat(inspector.check(List.of("*")).problems()).as("what `check` finds").isEmpty();
+  }
+
+  /** Otherwise a collector that took nothing would pass. */
+  private void demandCollection() {
+    SimClient client = cluster.client();
+    List<User> readers = branching.alive().stream().map(branch -> user(0, client, branch)).toList();
+    for (int passes = 0; readers.stream().anyMatch(garbage::lingersOn); passes++) {
+      assertThat(passes).as("passes that left garbage behind").isLessThan(PASSES_MAX);
+      world.sleep(retentionMillis);
+      client.collect(false);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.campaign;
 
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 
@@ -32,7 +34,8 @@ final class Garbage implements Workload {
 
   private final List<Cycle> cycles = new ArrayList<>();
   private final List<Revival> revivals = new ArrayList<>();
-  private int names;
+  private final Set<Cycle> touched = new HashSet<>();
+private int names;
 
   /** All but the keeper, from which revived cycles hang, and which the history knows of. */
   static boolean owns(String id) {
@@ -57,7 +60,8 @@ final class Garbage implements Workload {
       return;
     }
     Cycle cycle = world.pick(ripe.subList(Math.max(0, ripe.size() - 25), ripe.size()));
-    switch (world.random().nextInt(6)) {
+    touched.add(cycle);
+switch (world.random().nextInt(6)) {
       case 0 -> linkBlindly(user, cycle);
       case 1 -> user.unlessExpired(world.millis(), () -> checkWholeOrGone(user));
       default -> world.start(() -> user.tolerating(() -> holdThenLink(user, cycle)));
@@ -73,6 +77,14 @@ final class Garbage implements Workload {
         assertThat(graph.live()).as("a revived cycle").containsAll(revival.cycle().ids());
       }
     }
+  }
+
+  /** Whether the branch still has old garbage that nobody has tried to revive. */
+  boolean lingersOn(User user) {
+    Graph graph = checkWholeOrGone(user);
+    return cycles.stream()
+        .filter(cycle -> cycle.branch() == user.branch().id() && !touched.contains(cycle))
+        .anyMatch(cycle -> graph.entities().containsKey(cycle.ids().getFirst()));
   }
 
   private void make(User user) {

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.model;
 
+import java.util.Set;
+import org.branchgraph.sim.client.Edits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
 import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
@@ -26,12 +28,23 @@ import org.junit.jupiter.api.Test;
 
 /** One client does random things, and every answer and error must be the model's. */
 class ModelTest {
+private static final long RETENTION_MILLIS = 10_000;
   private static final List<String> IDS =
       List.of("root", "a", "b", "c", "d", "ab", "a/b", "a\0", "réach", "x".repeat(512));
 
   @Test
   void theStoreAnswersAsTheModelDoes() {
     Seeds.run(100, world -> new Run(world, Shapes.any(world)).play(150));
+  }
+
+  @Test
+  void mirrorsHoldWhatTheModelDoesWhateverTheChunkSize() {
+    Seeds.run(30, world -> new Run(world, Shapes.any(world)).playWithSync());
+  }
+
+  @Test
+  void collectionTakesWhatNoBranchReachesAndNothingThatItsBranchDoes() {
+    Seeds.run(30, world -> new Run(world, Shapes.any(world).withRetention(RETENTION_MILLIS)).playWithCollection());
   }
 
   /** A branch, and what it held at each stamp at which that changed. */
@@ -54,6 +67,9 @@ class ModelTest {
     private final SimCluster cluster;
     private final SimClient client;
     private final Dice dice;
+
+/** Every link that any branch has ever had. */
+private final Graph union = new Graph();
     private final List<Line> lines = new ArrayList<>();
 
     Run(World world, SimSpec spec) {
@@ -86,6 +102,51 @@ class ModelTest {
           .containsExactlyInAnyOrderElementsOf(lines.stream().map(l -> l.branch().name()).toList());
     }
 
+    void playWithSync() {
+      Mirrors mirrors = Mirrors.of(cluster);
+      for (int round = 0; round < 12; round++) {
+        play(10);
+        Line line = world.pick(lines);
+        mirrors.sync(line.branch());
+        Graph mirrored = mirrors.of(line.branch()).read(Query::readThoroughly);
+        assertThat(mirrored).as("the mirror of %s", line.branch()).isEqualTo(line.latest());
+      }
+    }
+
+    /** A round is shorter than retention, and all garbage is young at its start. */
+    void playWithCollection() {
+      for (int round = 0; round < 4; round++) {
+        play(30);
+        Set<String> wanted = union.live();
+        for (int pass = 0; pass < 2; pass++) {
+          world.sleep(RETENTION_MILLIS + 1000);
+          assertThat(client.collect(false).getProblem()).isEmpty();
+        }
+        lines.forEach(line -> adoptCollection(line, wanted));
+      }
+    }
+
+    
+
+    private void adoptCollection(Line line, Set<String> wanted) {
+      List<Graph> left = new ArrayList<>();
+      long stamp =
+          line.branch()
+              .write(
+                  tx -> {
+                    left.add(Query.readThoroughly(tx));
+                    left.getLast().entities().keySet().forEach(id -> tx.add(id, Map.of("age", 1)));
+                  });
+      Set<String> ids = left.getLast().entities().keySet();
+      assertThat(ids).containsAll(line.latest().live()).isSubsetOf(wanted);
+      Graph graph = line.latest().only(ids::contains);
+      assertThat(left.getLast()).isEqualTo(graph);
+      Edits model = graph::apply;
+      ids.forEach(id -> model.add(id, Map.of("age", 1)));
+      line.states().clear();
+      line.states().put(stamp, graph);
+    }
+
     private void transact(Line line) {
       SimTransaction tx = world.chance(0.5) ? line.branch().strong() : line.branch().weak();
       Graph graph = line.latest().copy();
@@ -110,7 +171,7 @@ class ModelTest {
         long stamp = tx.commit();
         assertThat(stamp).isGreaterThanOrEqualTo(line.states().lastKey());
         line.states().put(stamp, graph);
-      } else {
+union.links().putAll(graph.links()); } else {
         tx.commit();
       }
     }
