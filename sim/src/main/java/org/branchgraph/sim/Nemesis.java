@@ -55,7 +55,7 @@ public final class Nemesis {
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
   private boolean wiping;
-  
+
   private boolean stopped;
 
   private Nemesis(SimCluster cluster, Set<Fault> faults) {
@@ -184,17 +184,16 @@ public final class Nemesis {
 
   /** Always on the same node: nothing can tell the time if most clocks are far off. */
   private void jumpClock(SimNode node) {
-    if ( cluster.nodes().size() < 3) {
+    if (cluster.nodes().size() < 3) {
       return;
     }
-    
+
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
     node.host().setClockError(error);
     if (world.chance(0.5)) {
       alone(node, () -> forAWhile(node::crash, node::start));
     }
     forAWhile(() -> {}, () -> node.host().setClockError(0));
-    
   }
 
   private void lag(SimNode node) {

@@ -26,7 +26,7 @@ public final class Transactions {
   private final Set<Transaction> open = new LinkedHashSet<>();
   private long lastSequence;
   private long floor;
-private boolean floorKnown;
+  private boolean floorKnown;
 
   Transactions(Gateway gateway, long name) {
     this.gateway = gateway;
@@ -100,8 +100,9 @@ private boolean floorKnown;
   /** A restart forgets the fences, but they all lie before it. */
   long floor() {
     if (!floorKnown) {
-floorKnown = gateway.clock().isAgreed();
-floor = Math.max(floor, gateway.clock().now()); }
+      floorKnown = gateway.clock().isAgreed();
+      floor = Math.max(floor, gateway.clock().now());
+    }
     return floor;
   }
 

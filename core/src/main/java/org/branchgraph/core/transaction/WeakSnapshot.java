@@ -74,8 +74,8 @@ final class WeakSnapshot implements Snapshot {
   private ReadReply readOwn(ReadRequest.Builder request, Deadline deadline) {
     if (stamp == 0) {
       oldest = freshEnough();
-// Without the time, it cannot tell where the fences before its restart were.
-behindFence |= !gateway.clock().isAgreed();
+      // Without the time, it cannot tell where the fences before its restart were.
+      behindFence |= !gateway.clock().isAgreed();
       request.setFreshness(Freshness.RECENT).setStamp(oldest);
       ReadReply reply = gateway.reader().readLayerIfReachable(request.build(), deadline);
       stamp = reply.getStamp();

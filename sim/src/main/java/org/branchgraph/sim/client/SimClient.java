@@ -1,8 +1,5 @@
 package org.branchgraph.sim.client;
 
-import org.branchgraph.api.Pass;
-import org.branchgraph.api.RunPassRequest;
-import org.branchgraph.api.CollectorGrpc;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import io.grpc.MethodDescriptor;
@@ -16,10 +13,13 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.Pass;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
+import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;

@@ -1,9 +1,6 @@
 package org.branchgraph.sim.campaign;
 
-import com.google.common.collect.Sets;
-import org.branchgraph.sim.model.Mirrors;
-import org.branchgraph.pump.Inspector;
-import org.branchgraph.sim.client.SimWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_JUMP;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_SKEW;
 import static org.branchgraph.sim.Nemesis.Fault.CRASH;
@@ -12,11 +9,13 @@ import static org.branchgraph.sim.Nemesis.Fault.PAUSE;
 import static org.branchgraph.sim.Nemesis.Fault.RESTART;
 import static org.branchgraph.sim.Nemesis.Fault.SPLIT;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.pump.Inspector;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Nemesis.Episode;
 import org.branchgraph.sim.Nemesis.Fault;
@@ -24,7 +23,9 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimWorkers;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Mirrors;
 import org.branchgraph.sim.model.Query;
 import org.branchgraph.sim.world.World;
 
@@ -34,11 +35,12 @@ final class Campaign {
   private static final long STORM_MILLIS = 25_000;
   private static final long CALM_MILLIS = 3000;
   private static final int USERS = 5;
-private static final int PASSES_MAX = 4;
+  private static final int PASSES_MAX = 4;
   private static final int COMMITS_IN_CALM_MIN = 10;
   private static final Set<Fault> HARMLESS = Set.of(SPLIT, MOVE, CLOCK_SKEW);
-  private static final Set<Fault> OF_THE_PARTNER = Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
-private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP);
+  private static final Set<Fault> OF_THE_PARTNER =
+      Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
+  private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP);
 
   private final World world;
   private final SimCluster cluster;
@@ -48,8 +50,8 @@ private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOC
   private final Branching branching;
   private final List<Workload> workloads = new ArrayList<>();
   private final Garbage garbage = new Garbage();
-private final List<Promise<Done>> users = new ArrayList<>();
-private List<Episode> episodes = List.of();
+  private final List<Promise<Done>> users = new ArrayList<>();
+  private List<Episode> episodes = List.of();
   private boolean over;
 
   Campaign(World world, SimSpec spec) {
@@ -59,7 +61,6 @@ private List<Episode> episodes = List.of();
     main = cluster.client().branch("main");
     branching = new Branching(main);
     workloads.addAll(List.of(new Ring(), new Reservoirs(), new Sluices(), new Churn(), garbage));
-    
   }
 
   void play(Set<Fault> faults, long meanGapMillis) {
@@ -79,8 +80,10 @@ private List<Episode> episodes = List.of();
     over = true;
     Promise.awaitAll(users);
     history.resolve(unused -> world.chance(0.05));
-readEveryBranch();
-if (collects()) { demandCollection(); }
+    readEveryBranch();
+    if (collects()) {
+      demandCollection();
+    }
     history.judge(main.id(), first, this::ranConnected, tx -> troubleAround(tx).isEmpty());
   }
 
@@ -96,7 +99,7 @@ if (collects()) { demandCollection(); }
   /** Each run has its own mix, so that some runs press hard on a few entities. */
   private void startUsers() {
     List<Workload> recorded = workloads.subList(0, workloads.indexOf(garbage));
-List<Workload> mix = new ArrayList<>(List.of(this::audit, world.pick(recorded)));
+    List<Workload> mix = new ArrayList<>(List.of(this::audit, world.pick(recorded)));
     for (int i = 0; i < 3; i++) {
       mix.add(world.pick(recorded));
     }
@@ -124,16 +127,19 @@ List<Workload> mix = new ArrayList<>(List.of(this::audit, world.pick(recorded)))
 
   /** Users start on a common beat now and then, since races need commits to meet. */
   private void startUser(List<Workload> mix, long beatMillis) {
-int number = users.size() + 1;
+    int number = users.size() + 1;
     SimClient client = cluster.client().withTimeout(world.pick(List.of(1500L, 4000L, 10_000L)));
-    users.add(world.start(
-        () -> {
-          while (!over) {
-            world.sleep(world.chance(0.3) ? 0 : beatMillis - world.millis() % beatMillis);
-            List<SimBranch> alive = branching.alive();
-            int busy = (int) (world.millis() / beatMillis % 2 * (alive.size() - 1));
-            SimBranch branch = world.chance(0.7) ? alive.get(busy) : world.pick(alive);
-            step(world.pick(mix), user(number, client, branch)); } }));
+    users.add(
+        world.start(
+            () -> {
+              while (!over) {
+                world.sleep(world.chance(0.3) ? 0 : beatMillis - world.millis() % beatMillis);
+                List<SimBranch> alive = branching.alive();
+                int busy = (int) (world.millis() / beatMillis % 2 * (alive.size() - 1));
+                SimBranch branch = world.chance(0.7) ? alive.get(busy) : world.pick(alive);
+                step(world.pick(mix), user(number, client, branch));
+              }
+            }));
   }
 
   private void step(Workload workload, User user) {

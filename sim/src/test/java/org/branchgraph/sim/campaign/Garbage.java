@@ -1,13 +1,13 @@
 package org.branchgraph.sim.campaign;
 
-import java.util.Set;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Edits;
@@ -35,7 +35,7 @@ final class Garbage implements Workload {
   private final List<Cycle> cycles = new ArrayList<>();
   private final List<Revival> revivals = new ArrayList<>();
   private final Set<Cycle> touched = new HashSet<>();
-private int names;
+  private int names;
 
   /** All but the keeper, from which revived cycles hang, and which the history knows of. */
   static boolean owns(String id) {
@@ -61,7 +61,7 @@ private int names;
     }
     Cycle cycle = world.pick(ripe.subList(Math.max(0, ripe.size() - 25), ripe.size()));
     touched.add(cycle);
-switch (world.random().nextInt(6)) {
+    switch (world.random().nextInt(6)) {
       case 0 -> linkBlindly(user, cycle);
       case 1 -> user.unlessExpired(world.millis(), () -> checkWholeOrGone(user));
       default -> world.start(() -> user.tolerating(() -> holdThenLink(user, cycle)));

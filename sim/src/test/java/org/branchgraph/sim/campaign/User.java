@@ -1,7 +1,5 @@
 package org.branchgraph.sim.campaign;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.Begin;
@@ -12,6 +10,8 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One client of a campaign, about to do one piece of work on one branch. */
 record User(
@@ -23,7 +23,7 @@ record User(
     long retentionMillis,
     Predicate<SimBranch> mayBeDeleted) {
   private static final Logger LOG = LoggerFactory.getLogger(User.class);
-private static final long CLOCK_ERROR_MILLIS = 1000;
+  private static final long CLOCK_ERROR_MILLIS = 1000;
 
   /** Now and then it claims to be a retry, which makes it queue for what it reads. */
   Recorded strong() {
@@ -57,7 +57,7 @@ private static final long CLOCK_ERROR_MILLIS = 1000;
       work.run();
     } catch (ClientError error) {
       LOG.debug("User {} on {}: {}", number, branch, error.getMessage());
-boolean excused =
+      boolean excused =
           switch (error.code()) {
             case CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
             case NOT_FOUND, EXPIRED -> mayBeDeleted.test(branch);

@@ -12,7 +12,8 @@ public record Mirrors(SimCluster source, SimCluster partner) {
   public static Mirrors of(SimCluster source) {
     World world = source.world();
     long retention = source.spec().rules().getRetentionMillis();
-    return new Mirrors(source, SimCluster.start(world, Shapes.any(world).named("p").withRetention(retention)));
+    return new Mirrors(
+        source, SimCluster.start(world, Shapes.any(world).named("p").withRetention(retention)));
   }
 
   public void sync(SimBranch branch) {

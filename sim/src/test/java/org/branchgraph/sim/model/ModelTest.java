@@ -1,7 +1,5 @@
 package org.branchgraph.sim.model;
 
-import java.util.Set;
-import org.branchgraph.sim.client.Edits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
 import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
@@ -13,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.Edit;
@@ -20,6 +19,7 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** One client does random things, and every answer and error must be the model's. */
 class ModelTest {
-private static final long RETENTION_MILLIS = 10_000;
+  private static final long RETENTION_MILLIS = 10_000;
   private static final List<String> IDS =
       List.of("root", "a", "b", "c", "d", "ab", "a/b", "a\0", "réach", "x".repeat(512));
 
@@ -44,7 +44,10 @@ private static final long RETENTION_MILLIS = 10_000;
 
   @Test
   void collectionTakesWhatNoBranchReachesAndNothingThatItsBranchDoes() {
-    Seeds.run(30, world -> new Run(world, Shapes.any(world).withRetention(RETENTION_MILLIS)).playWithCollection());
+    Seeds.run(
+        30,
+        world ->
+            new Run(world, Shapes.any(world).withRetention(RETENTION_MILLIS)).playWithCollection());
   }
 
   /** A branch, and what it held at each stamp at which that changed. */
@@ -68,8 +71,9 @@ private static final long RETENTION_MILLIS = 10_000;
     private final SimClient client;
     private final Dice dice;
 
-/** Every link that any branch has ever had. */
-private final Graph union = new Graph();
+    /** Every link that any branch has ever had. */
+    private final Graph union = new Graph();
+
     private final List<Line> lines = new ArrayList<>();
 
     Run(World world, SimSpec spec) {
@@ -116,19 +120,23 @@ private final Graph union = new Graph();
     /** A round is shorter than retention, and all garbage is young at its start. */
     void playWithCollection() {
       for (int round = 0; round < 4; round++) {
+        List<Line> older = List.copyOf(lines);
         play(30);
         Set<String> wanted = union.live();
         for (int pass = 0; pass < 2; pass++) {
           world.sleep(RETENTION_MILLIS + 1000);
           assertThat(client.collect(false).getProblem()).isEmpty();
         }
-        lines.forEach(line -> adoptCollection(line, wanted));
+        lines.forEach(this::adoptCollection);
+        // A younger fork may keep garbage that it only inherits, since that takes no space of its
+        // own.
+        for (Line line : lines.stream().filter(older::contains).toList()) {
+          assertThat(line.latest().entities().keySet()).isSubsetOf(wanted);
+        }
       }
     }
 
-    
-
-    private void adoptCollection(Line line, Set<String> wanted) {
+    private void adoptCollection(Line line) {
       List<Graph> left = new ArrayList<>();
       long stamp =
           line.branch()
@@ -138,7 +146,7 @@ private final Graph union = new Graph();
                     left.getLast().entities().keySet().forEach(id -> tx.add(id, Map.of("age", 1)));
                   });
       Set<String> ids = left.getLast().entities().keySet();
-      assertThat(ids).containsAll(line.latest().live()).isSubsetOf(wanted);
+      assertThat(ids).containsAll(line.latest().live());
       Graph graph = line.latest().only(ids::contains);
       assertThat(left.getLast()).isEqualTo(graph);
       Edits model = graph::apply;
@@ -171,7 +179,8 @@ private final Graph union = new Graph();
         long stamp = tx.commit();
         assertThat(stamp).isGreaterThanOrEqualTo(line.states().lastKey());
         line.states().put(stamp, graph);
-union.links().putAll(graph.links()); } else {
+        union.links().putAll(graph.links());
+      } else {
         tx.commit();
       }
     }

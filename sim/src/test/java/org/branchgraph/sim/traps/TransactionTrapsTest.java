@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
@@ -8,6 +7,7 @@ import static org.branchgraph.core.shard.ShardCalls.COMMIT;
 import static org.branchgraph.core.shard.ShardCalls.DECIDE;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.runtime.Promise;
@@ -188,8 +188,15 @@ class TransactionTrapsTest {
     Stage.play(
         stage -> {
           SimTransaction tx = stage.via(2).strong();
-          tx.put(stage.left, "", Map.of("level", tx.number(stage.right, "level") + 1), ByteString.EMPTY);
-          stage.main.write(other -> List.of(stage.left, stage.right).forEach(id -> other.set(id, Map.of("level", 1))));
+          tx.put(
+              stage.left,
+              "",
+              Map.of("level", tx.number(stage.right, "level") + 1),
+              ByteString.EMPTY);
+          stage.main.write(
+              other ->
+                  List.of(stage.left, stage.right)
+                      .forEach(id -> other.set(id, Map.of("level", 1))));
 
           assertThat(codeOf(tx::commit)).isEqualTo(CONFLICT);
         });
