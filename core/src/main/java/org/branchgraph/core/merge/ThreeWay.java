@@ -91,7 +91,7 @@ final class ThreeWay {
       conflicts.entity(id, false, "changed");
       revived.add(id);
     } else if (theirs != null && change.hasAfter()) {
-      after.put(id, mergeFields(id, change.getBefore(), change.getAfter(), theirs));
+      after.put(id, mergeFields(change, theirs));
     } else if (theirs != null) {
       doomed.add(id);
       if (!theirs.equals(change.getBefore())) {
@@ -101,11 +101,16 @@ final class ThreeWay {
     }
   }
 
-  private EntityState mergeFields(
-      String id, EntityState base, EntityState ours, EntityState theirs) {
-    List<EntityState> sides = List.of(base, ours, theirs);
+  private EntityState mergeFields(EntityChange change, EntityState theirs) {
+    String id = change.getId();
+    EntityState ours = change.getAfter();
+    List<EntityState> sides = List.of(change.getBefore(), ours, theirs);
+    // If both sides created it there is no type to fall back on, not even the empty one.
+    String baseType = change.hasBefore() ? change.getBefore().getType() : null;
     EntityState.Builder merged = theirs.toBuilder().clearProps();
-    if (takes(Lists.transform(sides, EntityState::getType), () -> conflicts.type(id, sides))) {
+    if (takes(
+        Arrays.asList(baseType, ours.getType(), theirs.getType()),
+        () -> conflicts.type(id, sides))) {
       merged.setType(ours.getType());
     }
     if (takes(

@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import java.util.List;
 import org.branchgraph.api.Begin;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
@@ -43,7 +44,7 @@ final class WeakSnapshot implements Snapshot {
     this.layers = layers;
     gateway = layers.gateway();
     ownLast = begin.getOwnLast();
-    lowest = Math.max(begin.getAfter(), layers.branch().getForkedAt());
+    lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
   }
 
   @Override
@@ -99,7 +100,7 @@ final class WeakSnapshot implements Snapshot {
 
   private boolean dropBack(List<Span> spans, Deadline deadline) {
     long served = gateway.fallbacks.stampFor(layers.branch().getId(), spans, deadline);
-    long fallback = Math.max(served, layers.branch().getForkedAt());
+    long fallback = Math.max(served, firstStamp(layers.branch()));
     if (served == 0 || fallback < lowest || (stamp != 0 && fallback >= stamp)) {
       return false;
     }
@@ -122,5 +123,10 @@ final class WeakSnapshot implements Snapshot {
   @Override
   public boolean isBehindFence() {
     return behindFence;
+  }
+
+  /** Below this, a replica may not have all that a restored branch started with. */
+  private static long firstStamp(Branch branch) {
+    return Math.max(branch.getForkedAt(), branch.getSettledAt());
   }
 }

@@ -43,7 +43,9 @@ public record View(List<Layer> layers) {
     if (branch.getParent() != 0 && stamp <= branch.getForkedAt()) {
       return Layer.unborn(branch.getId(), stamp);
     } else if (!branch.getMirror()) {
-      return new Layer(branch.getId(), stamp, 0, pinned);
+      // A restored branch's older versions arrived long after their stamps were closed.
+      long settledAt = stamp < branch.getSettledAt() ? branch.getSettledAt() : 0;
+      return new Layer(branch.getId(), stamp, settledAt, pinned);
     }
     for (Published published : branch.getPublishedList()) {
       if (published.getStamp() == stamp) {
