@@ -84,7 +84,10 @@ public final class Membership {
 
   /** Makes a lane's replicas. Call it for every lane before {@link #join}. */
   public Replicas hostOn(Rpc rpc, Router router) {
-    Replicas replicas = new Replicas(rpc, parts.store(), parts.clock(), router, hosting::born);
+    long cacheBytes =
+        parts.settings().cacheBytes() / 2 / Math.max(1, exchange.endpoints().size() - 1);
+    Replicas replicas =
+        new Replicas(rpc, parts.store(), parts.clock(), router, cacheBytes, hosting::born);
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
     shardSites.put(rpc, site);
     movers.add(new Mover(site, parts.catalog(), parts.clock()));

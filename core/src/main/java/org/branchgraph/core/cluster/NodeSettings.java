@@ -15,7 +15,7 @@ import java.util.List;
  *     seeds among them, have greeted it; 0 never founds one
  * @param rules count only on the node that founds the cluster
  * @param adminToken likewise: the secret of the first token
- * @param cacheBytes for inherited records, over all lanes
+ * @param cacheBytes half for inherited records, and half for the present state of the shards led
  */
 public record NodeSettings(
     String name,

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.branchgraph.api.Link;
 
@@ -163,6 +164,22 @@ public final class Keys {
 
   public static long stamp(byte[] stored) {
     return ~ByteBuffer.wrap(stored).getLong(stored.length - STAMP_BYTES);
+  }
+
+  public static Part storedPart(byte[] stored) {
+    return Part.of(stored[storedPartOffset(stored)]);
+  }
+
+  /** Sorts just before the same entity's stored versions of the part with this code. */
+  public static byte[] storedBoundOfPart(byte[] stored, byte code) {
+    byte[] bound = Arrays.copyOf(stored, storedPartOffset(stored) + 1);
+    bound[bound.length - 1] = code;
+    return bound;
+  }
+
+  private static int storedPartOffset(byte[] stored) {
+    int idOffset = LAYER_BYTES + HASH_BYTES;
+    return idOffset + 2 + ByteBuffer.wrap(stored).getShort(idOffset);
   }
 
   public static int layer(byte[] stored) {

@@ -79,7 +79,16 @@ public final class Spans {
       return false;
     }
     int shared = Keys.partOffset(from);
-    return span.getTo().size() > shared && span.getTo().startsWith(from.substring(0, shared));
+    return from.size() > shared
+        && span.getTo().size() > shared
+        && compare(from, span.getTo(), shared) == 0;
+  }
+
+  /** For a span within an entity, a bit for each part that it touches, by the part's code. */
+  public static int parts(Span span) {
+    int offset = Keys.partOffset(span.getFrom());
+    int end = span.getTo().byteAt(offset) + (span.getTo().size() > offset + 1 ? 1 : 0);
+    return (1 << end) - (1 << span.getFrom().byteAt(offset));
   }
 
   /** Whether the span is one of the collector's records, and nothing else. */
@@ -112,13 +121,17 @@ public final class Spans {
   }
 
   private static int compare(ByteString left, ByteString right) {
-    int shared = Math.min(left.size(), right.size());
-    for (int i = 0; i < shared; i++) {
+    int order = compare(left, right, Math.min(left.size(), right.size()));
+    return order == 0 ? left.size() - right.size() : order;
+  }
+
+  private static int compare(ByteString left, ByteString right, int length) {
+    for (int i = 0; i < length; i++) {
       int order = Byte.compareUnsigned(left.byteAt(i), right.byteAt(i));
       if (order != 0) {
         return order;
       }
     }
-    return left.size() - right.size();
+    return 0;
   }
 }

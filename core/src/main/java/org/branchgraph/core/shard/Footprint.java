@@ -93,9 +93,7 @@ final class Footprint {
   private void read(int layer, Span span) {
     long position = Keys.position(layer, span.getFrom());
     if (Spans.isWithinEntity(span)) {
-      int offset = Keys.partOffset(span.getFrom());
-      int endPart = span.getTo().byteAt(offset) + (span.getTo().size() > offset + 1 ? 1 : 0);
-      add(position, (1 << endPart) - (1 << span.getFrom().byteAt(offset)));
+      add(position, Spans.parts(span));
     } else {
       Range scan = new Range(position, Keys.firstPosition(layer) + Spans.lastHash(span));
       scans.add(scan);

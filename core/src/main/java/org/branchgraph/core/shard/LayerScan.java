@@ -12,7 +12,6 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
-import org.branchgraph.core.store.Store;
 
 /** Reads the pages of one request from the store, at one stamp. */
 final class LayerScan {
@@ -22,7 +21,7 @@ final class LayerScan {
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
 
-  private final Store store;
+  private final Replica replica;
   private final ReadRequest request;
   private final long stamp;
   private long newest;
@@ -30,19 +29,19 @@ final class LayerScan {
   private int bytes;
   private int visited;
 
-  LayerScan(Store store, ReadRequest request, long stamp) {
-    this.store = store;
+  LayerScan(Replica replica, ReadRequest request, long stamp) {
+    this.replica = replica;
     this.request = request;
     this.stamp = stamp;
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */
-  static boolean changed(Store store, int layer, Reads reads, long until) {
+  static boolean changed(Replica replica, int layer, Reads reads, long until) {
     ReadRequest request =
         ReadRequest.newBuilder().setLayer(layer).setSince(reads.getSince()).build();
     for (Span whole : reads.getSpansList()) {
       for (Span span = whole; span != null; ) {
-        Page page = new LayerScan(store, request, until).page(span);
+        Page page = new LayerScan(replica, request, until).page(span);
         for (Version version : page.getVersionsList()) {
           if (reads.getCollector() || !Keys.part(version.getKey()).isCollectors()) {
             return true;
@@ -55,8 +54,8 @@ final class LayerScan {
   }
 
   /** Whether the checked entity exists, as of everything applied. */
-  static boolean exists(Store store, int layer, Check check) {
-    try (Cursor cursor = store.scan(Spans.stored(layer, Spans.of(check.getKey())))) {
+  static boolean exists(Replica replica, int layer, Check check) {
+    try (Cursor cursor = replica.scan(layer, Spans.of(check.getKey()), Long.MAX_VALUE)) {
       return cursor.valid() ? StoredValues.isLive(cursor.value()) : check.getInherited();
     }
   }
@@ -76,48 +75,63 @@ final class LayerScan {
     if (isSpent()) {
       return page.setResume(span.getFrom()).build();
     }
-    try (Cursor cursor = store.scan(Spans.stored(request.getLayer(), span))) {
-      for (byte[] key = keyAt(cursor); key.length > 0; key = readRecord(cursor, key, page)) {
+    try (Cursor cursor = open(span)) {
+      for (byte[] key = keyAt(cursor); key.length > 0; key = keyAt(cursor)) {
         if (isSpent() || isFull(page.getVersionsCount())) {
           page.setResume(Keys.recordKey(key));
           break;
         }
         visited++;
+        readRecord(cursor, key, page);
       }
     }
     return page.build();
   }
 
-  /**
-   * Takes what is wanted of the record under the cursor, and returns the next record's first key.
-   */
-  private byte[] readRecord(Cursor cursor, byte[] first, Page.Builder page) {
-    int taken = 0;
-    int steps = 0;
-    byte[] key = first;
-    for (; isSameRecord(key, first); key = keyAt(cursor)) {
-      long version = Keys.stamp(key);
-      boolean wanted = request.getHistory() ? !isFull(taken) : taken == 0;
-      if (version > stamp) {
-        newest = Math.max(newest, version);
-        boolean skip = ++steps > STEPS_BEFORE_SEEK;
-        validUntil = Math.min(validUntil, skip ? stamp : version - 1);
-        advance(cursor, skip, first, stamp);
-      } else if (wanted && version > request.getSince()) {
-        page.addVersions(version(key, cursor.value()));
-        taken++;
-        cursor.next();
-      } else {
-        // No version has stamp 0, so this passes them all.
-        advance(cursor, ++steps > STEPS_BEFORE_SEEK, first, 0);
-      }
-    }
-    return key;
+  /** What forks inherit has a cache of its own, and is seldom the present state. */
+  private Cursor open(Span span) {
+    return request.getPinned() || request.getHistory()
+        ? replica.store.scan(Spans.stored(request.getLayer(), span))
+        : replica.scan(request.getLayer(), span, stamp);
   }
 
-  private void advance(Cursor cursor, boolean seek, byte[] record, long toStamp) {
-    if (seek) {
-      cursor.seek(Keys.stored(request.getLayer(), Keys.recordKey(record), toStamp));
+  /** Takes what is wanted of the record under the cursor, and moves on to the next record. */
+  private void readRecord(Cursor cursor, byte[] first, Page.Builder page) {
+    int taken = 0;
+    int steps = 0;
+    for (byte[] key = first; isSameRecord(key, first); key = keyAt(cursor)) {
+      long version = Keys.stamp(key);
+      if (version > stamp) {
+        newest = Math.max(newest, version);
+        boolean leap = ++steps > STEPS_BEFORE_SEEK;
+        validUntil = Math.min(validUntil, leap ? stamp : version - 1);
+        advance(cursor, leap, first, stamp);
+        continue;
+      }
+      boolean wanted = version > request.getSince();
+      if (wanted) {
+        page.addVersions(version(key, cursor.value()));
+      }
+      if (!wanted || !request.getHistory() || isFull(++taken)) {
+        passRecord(cursor, key);
+        return;
+      }
+      cursor.next();
+    }
+  }
+
+  /** Moves past the older versions of the record under the cursor, however many there are. */
+  static void passRecord(Cursor cursor, byte[] key) {
+    int steps = 0;
+    do {
+      // No version has stamp 0, so that passes them all.
+      advance(cursor, ++steps > STEPS_BEFORE_SEEK, key, 0);
+    } while (isSameRecord(keyAt(cursor), key));
+  }
+
+  private static void advance(Cursor cursor, boolean leap, byte[] record, long toStamp) {
+    if (leap) {
+      cursor.seek(Keys.stored(Keys.layer(record), Keys.recordKey(record), toStamp));
     } else {
       cursor.next();
     }
@@ -130,7 +144,8 @@ final class LayerScan {
     if (StoredValues.isLive(storedValue)) {
       version.setValue(StoredValues.value(storedValue));
       if (request.getContent() && Keys.part(key) == Part.CONTENT) {
-        byte[] content = Invariants.present(store.get(Column.CONTENT, storedKey), "content");
+        byte[] content =
+            Invariants.present(replica.store.get(Column.CONTENT, storedKey), "content");
         version.setContent(UnsafeByteOperations.unsafeWrap(content));
         bytes += content.length;
       }

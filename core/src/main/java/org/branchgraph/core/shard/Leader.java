@@ -32,6 +32,7 @@ final class Leader {
 
   final Proposer proposer;
   final Reservations reservations;
+  final Heads heads;
 
   private final Replica replica;
   private final ShardState state;
@@ -42,7 +43,8 @@ final class Leader {
 
   private @Nullable Promise<Done> splitEnded;
 
-  Leader(Replica replica, Proposer proposer) {
+  Leader(Replica replica, Proposer proposer, Heads heads) {
+    this.heads = heads;
     this.replica = replica;
     this.proposer = proposer;
     state = replica.state;
@@ -122,14 +124,14 @@ final class Leader {
   private void validateReads(CommitRequest request) {
     for (Reads reads : request.getReadsList()) {
       replica.requireRetained(reads.getSince());
-      if (LayerScan.changed(replica.store, request.getLayer(), reads, Long.MAX_VALUE)) {
+      if (LayerScan.changed(replica, request.getLayer(), reads, Long.MAX_VALUE)) {
         throw CONFLICT.because("another commit changed what this transaction read; run it again");
       }
     }
   }
 
   private void validate(int layer, Check check) {
-    if (LayerScan.exists(replica.store, layer, check) != check.getExists()) {
+    if (LayerScan.exists(replica, layer, check) != check.getExists()) {
       String id = Keys.entity(check.getKey());
       throw check.getExists()
           ? NOT_FOUND.because("there is no entity '" + id + "'")

@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -45,6 +47,7 @@ public final class Replica implements StateMachine {
   private final int id;
   private final Clock clock;
   private final Replicas.Listener listener;
+  private final LongSupplier cacheBytes;
   private final Journal journal;
   private final Load load = new Load();
   private @Nullable ReplicatedLog log;
@@ -53,7 +56,14 @@ public final class Replica implements StateMachine {
   private final long openedNanos;
   private int restores;
 
-  Replica(int id, Lane lane, Store store, Clock clock, Replicas.Listener listener) {
+  Replica(
+      int id,
+      Lane lane,
+      Store store,
+      Clock clock,
+      Replicas.Listener listener,
+      LongSupplier cacheBytes) {
+    this.cacheBytes = cacheBytes;
     this.id = id;
     this.lane = lane;
     this.store = store;
@@ -207,8 +217,11 @@ public final class Replica implements StateMachine {
   public void apply(long index, byte[] bytes) {
     Leader leading = leader;
     Entry entry = leading == null ? Protos.parse(Entry.parser(), bytes) : leading.proposer.oldest();
-    List<Shard> children = state.apply(index, entry);
+    Batch batch = new Batch();
+    List<Shard> children = state.apply(index, entry, batch);
+    store.write(batch);
     if (leading != null) {
+      leading.heads.written(batch);
       leading.proposer.oldestApplied();
     }
     children.forEach(listener::born);
@@ -217,7 +230,11 @@ public final class Replica implements StateMachine {
   @Override
   public void lead(long term) {
     follow(null);
-    leader = new Leader(this, new Proposer(lane, clock, log(), state.progress(), term));
+    leader =
+        new Leader(
+            this,
+            new Proposer(lane, clock, log(), state.progress(), term),
+            new Heads(lane, store, shard(), cacheBytes));
   }
 
   @Override
@@ -226,6 +243,7 @@ public final class Replica implements StateMachine {
     leader = null;
     leadingNode = node;
     if (former != null) {
+      former.heads.close();
       former.proposer.end();
     }
   }
@@ -259,6 +277,13 @@ public final class Replica implements StateMachine {
 
   @Nullable Leader leader() {
     return leader;
+  }
+
+  /** A cursor that has at least the versions of the span that count at the stamp or above it. */
+  Cursor scan(int layer, Span span, long stamp) {
+    return leader == null
+        ? store.scan(Spans.stored(layer, span))
+        : leader.heads.scan(layer, span, stamp);
   }
 
   Leader requireLeader() {

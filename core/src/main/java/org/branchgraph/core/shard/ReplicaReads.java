@@ -41,7 +41,7 @@ final class ReplicaReads {
     replica.load().noteRead();
 
     Shard shard = replica.shard();
-    LayerScan scan = new LayerScan(replica.store, request, stamp);
+    LayerScan scan = new LayerScan(replica, request, stamp);
     ReadReply.Builder reply = ReadReply.newBuilder().setStamp(stamp);
     for (Span span : spans) {
       Span held = Spans.before(span, layer, shard.getTo());
@@ -66,7 +66,7 @@ final class ReplicaReads {
     awaitSettled(layer, reads.getSpansList(), request.getStamp());
     replica.requireHolds(Footprint.ofReads(layer, reads.getSpansList()));
     requireReadable(layer, reads.getSpansList(), reads.getSince(), false);
-    if (LayerScan.changed(replica.store, layer, reads, request.getStamp())) {
+    if (LayerScan.changed(replica, layer, reads, request.getStamp())) {
       throw CONFLICT.because("another commit changed what this transaction read; run it again");
     }
   }

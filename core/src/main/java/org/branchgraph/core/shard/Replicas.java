@@ -25,10 +25,13 @@ public final class Replicas {
   private final Rpc rpc;
   private final Store store;
   private final Clock clock;
+  private final long cacheBytes;
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
-  public Replicas(Rpc rpc, Store store, Clock clock, Router router, Listener listener) {
+  public Replicas(
+      Rpc rpc, Store store, Clock clock, Router router, long cacheBytes, Listener listener) {
+    this.cacheBytes = cacheBytes;
     this.rpc = rpc;
     this.store = store;
     this.clock = clock;
@@ -74,6 +77,10 @@ public final class Replicas {
         });
   }
 
+  private long cacheBytesPerLeader() {
+    return cacheBytes / Math.max(1, replicas.values().stream().filter(Replica::isLeader).count());
+  }
+
   private ReplicaStatus status(int shard, int layer) {
     Replica replica = get(shard);
     ReplicaStatus.Builder status = replica.status(layer).toBuilder();
@@ -85,7 +92,8 @@ public final class Replicas {
 
   /** Loads whatever the store has of the shard, and starts its log. */
   public Replica open(int shard, Function<Replica, ReplicatedLog> opener) {
-    Replica replica = new Replica(shard, rpc.lane(), store, clock, listener);
+    Replica replica =
+        new Replica(shard, rpc.lane(), store, clock, listener, this::cacheBytesPerLeader);
     replica.start(opener);
     replicas.put(shard, replica);
     return replica;

@@ -109,9 +109,11 @@ final class ShardState {
     return safe;
   }
 
-  /** Applies an entry in one write, and returns the shards that it split off. */
-  List<Shard> apply(long index, Entry entry) {
-    Application application = new Application(index, entry);
+  /**
+   * Applies an entry, leaving its writes in the batch, and returns the shards that it split off.
+   */
+  List<Shard> apply(long index, Entry entry, Batch batch) {
+    Application application = new Application(index, entry, batch);
     entry.getCommandsList().forEach(application::run);
     application.finish();
     return application.children;
@@ -133,12 +135,13 @@ final class ShardState {
 
   /** The applying of one entry. */
   private final class Application {
-    private final Batch batch = new Batch();
+    private final Batch batch;
     private final JournalRecord.Builder journal = JournalRecord.newBuilder();
     private final List<Shard> children = new ArrayList<>(0);
     private final Progress.Builder next;
 
-    Application(long index, Entry entry) {
+    Application(long index, Entry entry, Batch batch) {
+      this.batch = batch;
       next =
           progress.toBuilder()
               .setAppliedIndex(index)
@@ -168,7 +171,6 @@ final class ShardState {
       }
       progress = next.build();
       batch.put(Column.META, keys.progress(), progress.toByteArray());
-      store.write(batch);
     }
 
     private void commit(int layer, Attempt attempt, long stamp, List<Version> writes) {

@@ -1,0 +1,154 @@
+package org.branchgraph.core.shard;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectIterator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The present state of one side of a layer's entities, in memory: either what an entity owns, or
+ * the links to it. The sides are apart so that a hub's links do not crowd out its props. Once the
+ * layer has been surveyed, a hash that is not here has no record, which is so for most reads of a
+ * fork.
+ */
+final class LayerHead {
+  private static final int ROW_BYTES_MAX = 128 << 10;
+  private static final int SLOT_BYTES = 32;
+
+  /** The store may have records that are not in memory. */
+  private static final byte[] UNLOADED = {};
+
+  /** Reading the row was given up once, and is not tried again. */
+  private static final byte[] TOO_LARGE = {};
+
+  private final Store store;
+  private final int layer;
+  private final boolean incoming;
+  private final Int2ObjectOpenHashMap<byte[]> rows = new Int2ObjectOpenHashMap<>(4);
+  private boolean surveying = true;
+  private boolean complete;
+  private long bytes;
+
+  LayerHead(Store store, int layer, boolean incoming) {
+    this.store = store;
+    this.layer = layer;
+    this.incoming = incoming;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** The row at a hash, read from the store if need be; null if it is too large to keep. */
+  @SuppressWarnings("ReferenceEquality") // The markers differ only in identity.
+  byte @Nullable [] row(int hash) {
+    byte[] row = known(hash);
+    if (row == UNLOADED) {
+      row = load(hash);
+      set(hash, row);
+    }
+    return row == TOO_LARGE ? null : row;
+  }
+
+  void put(int hash, byte[] key, byte[] value) {
+    byte[] row = known(hash);
+    if (row.length > 0) {
+      boolean fits = row.length + Row.entryBytes(key, value) <= ROW_BYTES_MAX;
+      set(hash, fits ? Row.with(row, key, value) : TOO_LARGE);
+    } else if (surveying) {
+      found(hash);
+    }
+  }
+
+  void delete(int hash, byte[] key) {
+    byte[] row = known(hash);
+    if (row.length > 0 && Row.has(row, key)) {
+      set(hash, UNLOADED);
+    }
+  }
+
+  /** The survey, or a write during it, met a record at this hash. */
+  void found(int hash) {
+    if (!rows.containsKey(hash)) {
+      set(hash, UNLOADED);
+    }
+  }
+
+  void endSurvey(boolean finished) {
+    complete = surveying && finished;
+    surveying = false;
+  }
+
+  /** Drops the rows whose hashes end in these two bits. Those in use are soon read again. */
+  void shed(int quarter) {
+    ObjectIterator<Int2ObjectOpenHashMap.Entry<byte[]>> each =
+        rows.int2ObjectEntrySet().fastIterator();
+    while (each.hasNext()) {
+      Int2ObjectOpenHashMap.Entry<byte[]> entry = each.next();
+      if ((entry.getIntKey() & 3) == quarter && entry.getValue().length > 0) {
+        bytes -= entry.setValue(UNLOADED).length;
+      }
+    }
+  }
+
+  /** Forgets all, even which hashes are empty. */
+  void clear() {
+    rows.clear();
+    rows.trim();
+    bytes = 0;
+    endSurvey(false);
+  }
+
+  private byte[] known(int hash) {
+    return rows.getOrDefault(hash, complete ? Row.EMPTY : UNLOADED);
+  }
+
+  private void set(int hash, byte[] row) {
+    byte[] former = rows.put(hash, row);
+    bytes += row.length + (former == null ? SLOT_BYTES : -former.length);
+  }
+
+  private byte[] load(int hash) {
+    long position = Keys.firstPosition(layer) | Integer.toUnsignedLong(hash);
+    List<byte[]> keysAndValues = new ArrayList<>();
+    int size = Row.EMPTY.length;
+    try (Cursor cursor = store.scan(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
+      while (cursor.valid() && size <= ROW_BYTES_MAX) {
+        byte[] key = cursor.key();
+        if (isIncoming(Keys.storedPart(key)) == incoming) {
+          keysAndValues.addAll(List.of(key, cursor.value()));
+          size += Row.entryBytes(key, keysAndValues.getLast());
+          LayerScan.passRecord(cursor, key);
+        } else {
+          cursor.seek(pastSide(key));
+        }
+      }
+    }
+    if (size > ROW_BYTES_MAX) {
+      return TOO_LARGE;
+    }
+    ByteBuffer row = ByteBuffer.allocate(size).put(Row.EMPTY);
+    for (int i = 0; i < keysAndValues.size(); i += 2) {
+      Row.append(row, keysAndValues.get(i), keysAndValues.get(i + 1));
+    }
+    return row.array();
+  }
+
+  static boolean isIncoming(Part part) {
+    return part.compareTo(Part.IN) >= 0;
+  }
+
+  /** A bound above the entity's records on the same side as this one. */
+  static byte[] pastSide(byte[] stored) {
+    boolean incoming = isIncoming(Keys.storedPart(stored));
+    return Keys.storedBoundOfPart(stored, incoming ? Byte.MAX_VALUE : Part.IN.code());
+  }
+}
