@@ -35,13 +35,16 @@ public final class InheritedCache {
     }
   }
 
+  final LayerFilters filters;
+
   private final Cache<Key, Entry> cache;
 
   public InheritedCache(long bytes) {
+    filters = new LayerFilters(bytes / 8);
     cache =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(bytes)
+            .maximumWeight(bytes - bytes / 8)
             .<Key, Entry>weigher((key, entry) -> entry.bytes())
             .build();
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -27,6 +28,7 @@ public final class InheritedRead {
       List<Layer> layers,
       List<Span> spans,
       @Nullable InheritedCache cache,
+      BiPredicate<Layer, Span> mayHave,
       BiFunction<Layer, List<Span>, Promise<ReadReply>> ask) {
     this.layers = layers;
     this.spans = spans;
@@ -44,9 +46,16 @@ public final class InheritedRead {
       if (isCached(depth)) {
         wanted.removeIf(index -> takeFromCache(layer, index));
       }
-      if (!wanted.isEmpty() && !layer.isUnborn()) {
-        List<Span> missing = wanted.stream().map(spans::get).toList();
-        asked.add(new Asked(depth, List.copyOf(wanted), ask.apply(layer, missing)));
+      boolean farthest = depth == layers.size() - 1;
+      List<Integer> missing = new ArrayList<>(0);
+      for (int index : layer.isUnborn() ? List.<Integer>of() : wanted) {
+        if (farthest || mayHave.test(layer, spans.get(index))) {
+          missing.add(index);
+        }
+      }
+      if (!missing.isEmpty()) {
+        asked.add(
+            new Asked(depth, missing, ask.apply(layer, missing.stream().map(spans::get).toList())));
       }
     }
   }

@@ -63,7 +63,13 @@ public final class ViewReader {
         below,
         spans,
         content ? null : cache,
+        (layer, span) -> cache.filters.mayHave(layer, span, lane, part -> firstPage(layer, part)),
         (layer, missing) ->
             lane.spawn(() -> readLayer(layer.request(missing, limit, content).build(), deadline)));
+  }
+
+  private Page firstPage(Layer layer, Span span) {
+    ReadRequest request = layer.request(List.of(span), 0, false).build();
+    return readLayer(request, lane.deadline(PAGE_MILLIS)).getPages(0);
   }
 }

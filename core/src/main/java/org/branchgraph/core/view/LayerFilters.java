@@ -1,0 +1,75 @@
+package org.branchgraph.core.view;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Lane;
+
+/**
+ * Which entities each small inherited layer has records of. A read far down a chain of forks then
+ * asks only the few layers that have something to say.
+ */
+final class LayerFilters {
+  private static final int PAGES_MAX = 16;
+  private static final int ENTRY_OVERHEAD_BYTES = 150;
+
+  /** The hashes that a layer has, sorted, as far as it was read. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Filter(long[] hashes, long knownBelow) {
+    static final Filter NONE = new Filter(new long[0], 0);
+
+    boolean mayHave(Span span) {
+      int found = Arrays.binarySearch(hashes, Keys.hash(span.getFrom()));
+      int next = found < 0 ? -found - 1 : found;
+      long last = Spans.lastHash(span);
+      return last >= knownBelow || (next < hashes.length && hashes[next] <= last);
+    }
+  }
+
+  private final Cache<Layer, Filter> filters;
+
+  LayerFilters(long bytes) {
+    filters =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(bytes)
+            .<Layer, Filter>weigher(
+                (layer, filter) -> ENTRY_OVERHEAD_BYTES + filter.hashes().length * Long.BYTES)
+            .build();
+  }
+
+  /** False only if the layer has no record in the span. The first call starts reading the layer. */
+  boolean mayHave(Layer layer, Span span, Lane lane, Function<Span, Page> reader) {
+    Filter filter = filters.getIfPresent(layer);
+    if (filter != null) {
+      return filter.mayHave(span);
+    }
+    filters.put(layer, Filter.NONE);
+    lane.start(() -> filters.put(layer, read(reader)))
+        .onDone(
+            done -> {
+              if (done.failure() != null) {
+                filters.invalidate(layer);
+              }
+            });
+    return true;
+  }
+
+  private static Filter read(Function<Span, Page> reader) {
+    LongStream.Builder hashes = LongStream.builder();
+    Span rest = Spans.all();
+    for (int pages = 0; rest != null && pages < PAGES_MAX; pages++) {
+      Page page = reader.apply(rest);
+      page.getVersionsList().forEach(version -> hashes.add(Keys.hash(version.getKey())));
+      rest = Spans.after(rest, page);
+    }
+    long knownBelow = rest == null ? Spans.HASHES : Keys.hash(rest.getFrom());
+    return new Filter(hashes.build().distinct().toArray(), knownBelow);
+  }
+}
