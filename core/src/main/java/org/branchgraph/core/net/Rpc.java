@@ -4,12 +4,14 @@ import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.MessageLite;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
@@ -44,10 +46,13 @@ public final class Rpc {
   private final Lane lane;
   private final int laneIndex;
   private final IntFunction<Rpc> localEndpoints;
-  private final Map<Integer, Service<?, ?>> services = new HashMap<>();
-  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Call<?>> calls = new Long2ObjectOpenHashMap<>();
   private long lastCall;
   private boolean expiryCheckDue;
+
+  /** No call expires before this. */
+  private long earliestDeadlineNanos = Long.MAX_VALUE;
 
   Rpc(Network network, Lane lane, int laneIndex, IntFunction<Rpc> localEndpoints) {
     this.network = network;
@@ -78,10 +83,12 @@ public final class Rpc {
     Promise<R> result = new Promise<>();
     long id = ++lastCall;
     calls.put(id, new Call<>(node, method, deadline.nanos(), result));
+    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadline.nanos());
     checkExpirySoon();
     if (node.equals(self())) {
       Rpc target = localEndpoints.apply(slot);
-      lane.on(target.lane, () -> target.handle(method, slot, request))
+      Supplier<R> handling = () -> target.handle(method, slot, request);
+      (equals(target) ? lane.spawn(handling) : lane.on(target.lane, handling))
           .onDone(
               done -> {
                 calls.remove(id);
@@ -144,7 +151,11 @@ public final class Rpc {
         () -> {
           expiryCheckDue = false;
           long now = lane.nanos();
-          giveUp(call -> call.deadlineNanos() - now <= 0);
+          if (now >= earliestDeadlineNanos) {
+            giveUp(call -> call.deadlineNanos() <= now);
+            earliestDeadlineNanos =
+                calls.values().stream().mapToLong(Call::deadlineNanos).min().orElse(Long.MAX_VALUE);
+          }
           checkExpirySoon();
         });
   }
