@@ -116,11 +116,16 @@ public final class Keys {
 
   /** The link that a key of either direction names, without its props. */
   public static Link.Builder link(ByteString key) {
-    List<String> rest = rest(key);
-    Link.Builder link = Link.newBuilder().setType(rest.get(0)).setKey(rest.get(2));
-    return part(key) == Part.OUT
-        ? link.setSource(entity(key)).setTarget(rest.get(1))
-        : link.setSource(rest.get(1)).setTarget(entity(key));
+    int type = partOffset(key) + 1;
+    int far = type + 2 + length(key, type);
+    int last = far + 2 + length(key, far);
+    boolean outgoing = part(key) == Part.OUT;
+    // As bytes, because most links are only on their way to a client.
+    return Link.newBuilder()
+        .setSourceBytes(slice(key, outgoing ? HASH_BYTES : far))
+        .setTypeBytes(slice(key, type))
+        .setTargetBytes(slice(key, outgoing ? far : HASH_BYTES))
+        .setKeyBytes(slice(key, last));
   }
 
   /** The hash of the key's entity, from 0 to below 2^32. */
@@ -191,6 +196,10 @@ public final class Keys {
   }
 
   private static String text(ByteString key, int offset) {
-    return key.substring(offset + 2, offset + 2 + length(key, offset)).toStringUtf8();
+    return slice(key, offset).toStringUtf8();
+  }
+
+  private static ByteString slice(ByteString key, int offset) {
+    return key.substring(offset + 2, offset + 2 + length(key, offset));
   }
 }

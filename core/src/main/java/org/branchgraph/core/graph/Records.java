@@ -58,8 +58,11 @@ public final class Records {
 
   /** The link that a live record of either direction stands for. */
   public static Link link(Version version) {
-    LinkProps props = Protos.parse(LinkProps.parser(), version.getValue());
-    return Keys.link(version.getKey()).addAllProps(props.getPropsList()).build();
+    Link.Builder link = Keys.link(version.getKey());
+    if (!version.getValue().isEmpty()) {
+      link.addAllProps(Protos.parse(LinkProps.parser(), version.getValue()).getPropsList());
+    }
+    return link.build();
   }
 
   /**
@@ -79,6 +82,8 @@ public final class Records {
         props.add(prop(version));
       } else if (part == Part.CONTENT) {
         entity.setContent(version.getContent());
+      } else if (part != Part.HEADER) {
+        break;
       }
     }
     return entity.addAllProps(props.size() == header.getPropsCount() ? props : tidy(props)).build();

@@ -71,6 +71,11 @@ final class Footprint {
     return parts.get(position) > ALL_PARTS;
   }
 
+  /** Whether it writes more of the entity there than links to it. */
+  boolean writesOwnedAt(long position) {
+    return (parts.get(position) >>> WRITE_SHIFT & ~Side.INCOMING.parts()) != 0;
+  }
+
   boolean clashesAt(long position, Footprint other) {
     int mine = parts.get(position);
     int theirs = other.parts.get(position);

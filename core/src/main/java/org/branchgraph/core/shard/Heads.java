@@ -3,42 +3,42 @@ package org.branchgraph.core.shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's cache of the present state of its layers, kept exact by every write that it applies. A
  * seek in the store costs more than all the rest of a commit, and this spares nearly all of them.
  */
 final class Heads {
-  private static final int OWNED_PARTS = (1 << Part.IN.code()) - 1;
   private static final int SURVEY_STEPS_PER_TURN = 128;
   private static final int SURVEY_STEPS_MAX = 1 << 20;
   private static final long SURVEY_PAUSE_MILLIS = 5;
-  private static final int CHANGES_PER_BUDGET_CHECK = 4096;
+  private static final int CHANGES_PER_BUDGET_CHECK = 16_384;
 
-  private record Sides(LayerHead owned, LayerHead incoming) {
-    LayerHead of(byte[] stored) {
-      return LayerHead.isIncoming(Keys.storedPart(stored)) ? incoming : owned;
-    }
-  }
+  private static final List<Side> SIDES = List.of(Side.values());
 
   private final Lane lane;
   private final Store store;
   private final Shard shard;
   private final LongSupplier budgetBytes;
-  private final Int2ObjectMap<Sides> layers = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Map<Side, LayerHead>> layers = new Int2ObjectOpenHashMap<>();
   private long nextSurveyTurnNanos;
   private int changes;
   private int sheddings;
@@ -51,20 +51,26 @@ final class Heads {
     nextSurveyTurnNanos = lane.nanos();
   }
 
-  /** A cursor that has at least the versions of the span that count at the stamp or above it. */
-  Cursor scan(int layer, Span span, long stamp) {
+  /** The rows that hold the span, in order; null if they are not what counts at the stamp. */
+  @Nullable List<Row> rows(int layer, Span span, long stamp) {
+    if (!Spans.isWithinEntity(span)) {
+      return null;
+    }
+    noteChanges(1);
     KeyRange range = Spans.stored(layer, span);
-    int parts = Spans.isWithinEntity(span) ? Spans.parts(span) : -1;
-    if ((parts & OWNED_PARTS) == 0 || (parts & ~OWNED_PARTS) == 0) {
-      noteChanges(1);
-      Sides sides = sides(layer);
-      LayerHead head = (parts & OWNED_PARTS) == 0 ? sides.incoming() : sides.owned();
-      byte[] row = head.row(hashOf(range.from()));
-      if (row != null && Row.newest(row) <= stamp) {
-        return new Row(row, range);
+    Map<Side, LayerHead> sides = sides(layer);
+    int parts = Spans.parts(span);
+    List<Row> rows = new ArrayList<>(2);
+    for (Side side : SIDES) {
+      byte[] row =
+          (parts & side.parts()) == 0 ? Row.EMPTY : head(sides, side).row(hashOf(range.from()));
+      if (row == null || Row.newest(row) > stamp) {
+        return null;
+      } else if (row.length > Row.EMPTY.length) {
+        rows.add(new Row(row, range));
       }
     }
-    return store.scan(range);
+    return rows;
   }
 
   /** To be told of everything that the replica writes. */
@@ -72,15 +78,15 @@ final class Heads {
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) -> {
-          Sides sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
+          Map<Side, LayerHead> sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
           if (sides != null) {
-            sides.of(key).put(hashOf(key), key, value);
+            head(sides, Side.of(key)).put(hashOf(key), key, value);
           }
         }
         case Batch.Delete(Column column, byte[] key) -> {
-          Sides sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
+          Map<Side, LayerHead> sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
           if (sides != null) {
-            sides.of(key).delete(hashOf(key), key);
+            head(sides, Side.of(key)).delete(hashOf(key), key);
           }
         }
         case Batch.Clear(KeyRange range) -> {
@@ -100,10 +106,13 @@ final class Heads {
     layers.clear();
   }
 
-  private Sides sides(int layer) {
-    Sides sides = layers.get(layer);
+  private Map<Side, LayerHead> sides(int layer) {
+    Map<Side, LayerHead> sides = layers.get(layer);
     if (sides == null) {
-      sides = new Sides(new LayerHead(store, layer, false), new LayerHead(store, layer, true));
+      sides = new EnumMap<>(Side.class);
+      for (Side side : SIDES) {
+        sides.put(side, new LayerHead(store, layer, side));
+      }
       layers.put(layer, sides);
       long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
       long to = Math.min(shard.getTo(), Keys.firstPosition(layer + 1));
@@ -113,7 +122,7 @@ final class Heads {
   }
 
   /** Notes which hashes have records, a few at a time. A new fork is done at once. */
-  private void survey(int layer, Sides sides, KeyRange rest, int stepsSoFar) {
+  private void survey(int layer, Map<Side, LayerHead> sides, KeyRange rest, int stepsSoFar) {
     if (!sides.equals(layers.get(layer))) {
       return;
     }
@@ -122,14 +131,15 @@ final class Heads {
       int steps = stepsSoFar == 0 ? 1 : SURVEY_STEPS_PER_TURN;
       for (int step = 0; cursor.valid() && step < steps; step++) {
         byte[] key = cursor.key();
-        sides.of(key).found(hashOf(key));
-        cursor.seek(LayerHead.pastSide(key));
+        head(sides, Side.of(key)).found(hashOf(key));
+        cursor.seek(Side.past(key));
       }
       resume = cursor.valid() ? cursor.key() : null;
     }
     if (resume == null || stepsSoFar > SURVEY_STEPS_MAX) {
-      sides.owned().endSurvey(resume == null);
-      sides.incoming().endSurvey(resume == null);
+      for (LayerHead head : sides.values()) {
+        head.endSurvey(resume == null);
+      }
       return;
     }
     // All of a leader's surveys take turns, so that together they use a small part of the lane.
@@ -153,26 +163,23 @@ final class Heads {
       return;
     }
     int quarter = sheddings++ & 3;
-    forEachHead(head -> head.shed(quarter));
+    heads().forEach(head -> head.shed(quarter));
     // If that freed little, then the bare hashes are what fills the budget.
     if (bytes() > budget - budget / 16) {
-      forEachHead(LayerHead::clear);
+      heads().forEach(LayerHead::clear);
     }
   }
 
   private long bytes() {
-    long bytes = 0;
-    for (Sides sides : layers.values()) {
-      bytes += sides.owned().bytes() + sides.incoming().bytes();
-    }
-    return bytes;
+    return heads().mapToLong(LayerHead::bytes).sum();
   }
 
-  private void forEachHead(Consumer<LayerHead> action) {
-    for (Sides sides : layers.values()) {
-      action.accept(sides.owned());
-      action.accept(sides.incoming());
-    }
+  private Stream<LayerHead> heads() {
+    return layers.values().stream().flatMap(sides -> sides.values().stream());
+  }
+
+  private static LayerHead head(Map<Side, LayerHead> sides, Side side) {
+    return Invariants.present(sides.get(side), "every side");
   }
 
   private static int hashOf(byte[] stored) {

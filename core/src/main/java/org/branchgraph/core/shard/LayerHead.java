@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -14,13 +13,11 @@ import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The present state of one side of a layer's entities, in memory: either what an entity owns, or
- * the links to it. The sides are apart so that a hub's links do not crowd out its props. Once the
- * layer has been surveyed, a hash that is not here has no record, which is so for most reads of a
- * fork.
+ * The present state of one side of a layer's entities, in memory. Once the layer has been surveyed,
+ * a hash that is not here has no record, which is so for most reads of a fork.
  */
 final class LayerHead {
-  private static final int ROW_BYTES_MAX = 128 << 10;
+  private static final int ROW_BYTES_MAX = 512 << 10;
   private static final int SLOT_BYTES = 32;
 
   /** The store may have records that are not in memory. */
@@ -31,16 +28,16 @@ final class LayerHead {
 
   private final Store store;
   private final int layer;
-  private final boolean incoming;
+  private final Side side;
   private final Int2ObjectOpenHashMap<byte[]> rows = new Int2ObjectOpenHashMap<>(4);
   private boolean surveying = true;
   private boolean complete;
   private long bytes;
 
-  LayerHead(Store store, int layer, boolean incoming) {
+  LayerHead(Store store, int layer, Side side) {
     this.store = store;
     this.layer = layer;
-    this.incoming = incoming;
+    this.side = side;
   }
 
   long bytes() {
@@ -123,12 +120,12 @@ final class LayerHead {
     try (Cursor cursor = store.scan(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
       while (cursor.valid() && size <= ROW_BYTES_MAX) {
         byte[] key = cursor.key();
-        if (isIncoming(Keys.storedPart(key)) == incoming) {
+        if (Side.of(key) == side) {
           keysAndValues.addAll(List.of(key, cursor.value()));
           size += Row.entryBytes(key, keysAndValues.getLast());
           LayerScan.passRecord(cursor, key);
         } else {
-          cursor.seek(pastSide(key));
+          cursor.seek(Side.past(key));
         }
       }
     }
@@ -140,15 +137,5 @@ final class LayerHead {
       Row.append(row, keysAndValues.get(i), keysAndValues.get(i + 1));
     }
     return row.array();
-  }
-
-  static boolean isIncoming(Part part) {
-    return part.compareTo(Part.IN) >= 0;
-  }
-
-  /** A bound above the entity's records on the same side as this one. */
-  static byte[] pastSide(byte[] stored) {
-    boolean incoming = isIncoming(Keys.storedPart(stored));
-    return Keys.storedBoundOfPart(stored, incoming ? Byte.MAX_VALUE : Part.IN.code());
   }
 }

@@ -3,6 +3,7 @@ package org.branchgraph.core.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Part;
@@ -12,6 +13,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of one request from the store, at one stamp. */
 final class LayerScan {
@@ -55,9 +57,9 @@ final class LayerScan {
 
   /** Whether the checked entity exists, as of everything applied. */
   static boolean exists(Replica replica, int layer, Check check) {
-    try (Cursor cursor = replica.scan(layer, Spans.of(check.getKey()), Long.MAX_VALUE)) {
-      return cursor.valid() ? StoredValues.isLive(cursor.value()) : check.getInherited();
-    }
+    ReadRequest request = ReadRequest.newBuilder().setLayer(layer).build();
+    Page header = new LayerScan(replica, request, Long.MAX_VALUE).page(Spans.of(check.getKey()));
+    return header.getVersionsCount() == 0 ? check.getInherited() : header.getVersions(0).hasValue();
   }
 
   /** The newest version met above the stamp, or 0. */
@@ -71,28 +73,47 @@ final class LayerScan {
   }
 
   Page page(Span span) {
-    Page.Builder page = Page.newBuilder();
     if (isSpent()) {
-      return page.setResume(span.getFrom()).build();
+      return Page.newBuilder().setResume(span.getFrom()).build();
     }
-    try (Cursor cursor = open(span)) {
+    // What forks inherit has a cache of its own, and is seldom the present state.
+    boolean present = !request.getPinned() && !request.getHistory();
+    List<Row> rows = present ? replica.cached(request.getLayer(), span, stamp) : null;
+    if (rows == null) {
+      return readStore(span);
+    }
+    return rows.isEmpty() ? Page.getDefaultInstance() : readRows(rows);
+  }
+
+  /** A row has one version of each record, and none above the stamp. */
+  private Page readRows(List<Row> rows) {
+    Page.Builder page = Page.newBuilder();
+    for (Row row : rows) {
+      for (; row.valid(); row.next()) {
+        if (isSpent() || isFull(page.getVersionsCount())) {
+          return page.setResume(row.recordKey()).build();
+        }
+        visited++;
+        if (row.stamp() > request.getSince()) {
+          page.addVersions(version(row.recordKey(), row.stamp(), row.recordValue()));
+        }
+      }
+    }
+    return page.build();
+  }
+
+  private Page readStore(Span span) {
+    Page.Builder page = Page.newBuilder();
+    try (Cursor cursor = replica.store.scan(Spans.stored(request.getLayer(), span))) {
       for (byte[] key = keyAt(cursor); key.length > 0; key = keyAt(cursor)) {
         if (isSpent() || isFull(page.getVersionsCount())) {
-          page.setResume(Keys.recordKey(key));
-          break;
+          return page.setResume(Keys.recordKey(key)).build();
         }
         visited++;
         readRecord(cursor, key, page);
       }
     }
     return page.build();
-  }
-
-  /** What forks inherit has a cache of its own, and is seldom the present state. */
-  private Cursor open(Span span) {
-    return request.getPinned() || request.getHistory()
-        ? replica.store.scan(Spans.stored(request.getLayer(), span))
-        : replica.scan(request.getLayer(), span, stamp);
   }
 
   /** Takes what is wanted of the record under the cursor, and moves on to the next record. */
@@ -110,7 +131,9 @@ final class LayerScan {
       }
       boolean wanted = version > request.getSince();
       if (wanted) {
-        page.addVersions(version(key, cursor.value()));
+        byte[] value = cursor.value();
+        page.addVersions(
+            version(Keys.recordKey(key), version, StoredValues.value(value, 0, value.length)));
       }
       if (!wanted || !request.getHistory() || isFull(++taken)) {
         passRecord(cursor, key);
@@ -137,15 +160,15 @@ final class LayerScan {
     }
   }
 
-  private Version version(byte[] storedKey, byte[] storedValue) {
-    ByteString key = Keys.recordKey(storedKey);
-    Version.Builder version = Version.newBuilder().setKey(key).setStamp(Keys.stamp(storedKey));
-    bytes += storedKey.length + storedValue.length;
-    if (StoredValues.isLive(storedValue)) {
-      version.setValue(StoredValues.value(storedValue));
+  private Version version(ByteString key, long at, @Nullable ByteString value) {
+    Version.Builder version = Version.newBuilder().setKey(key).setStamp(at);
+    bytes += key.size() + Keys.STAMP_BYTES;
+    if (value != null) {
+      version.setValue(value);
+      bytes += value.size();
       if (request.getContent() && Keys.part(key) == Part.CONTENT) {
-        byte[] content =
-            Invariants.present(replica.store.get(Column.CONTENT, storedKey), "content");
+        byte[] stored = replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
+        byte[] content = Invariants.present(stored, "content");
         version.setContent(UnsafeByteOperations.unsafeWrap(content));
         bytes += content.length;
       }

@@ -15,7 +15,6 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -279,11 +278,9 @@ public final class Replica implements StateMachine {
     return leader;
   }
 
-  /** A cursor that has at least the versions of the span that count at the stamp or above it. */
-  Cursor scan(int layer, Span span, long stamp) {
-    return leader == null
-        ? store.scan(Spans.stored(layer, span))
-        : leader.heads.scan(layer, span, stamp);
+  /** The span as of the stamp, if it can be had without the store. */
+  @Nullable List<Row> cached(int layer, Span span, long stamp) {
+    return leader == null ? null : leader.heads.rows(layer, span, stamp);
   }
 
   Leader requireLeader() {

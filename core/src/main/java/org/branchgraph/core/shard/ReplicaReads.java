@@ -91,7 +91,10 @@ final class ReplicaReads {
     Arrays.sort(positions);
     Deadline patience = replica.lane.deadline(WAIT_MILLIS);
     for (long position : positions) {
-      if (leader.reservations.reserve(position, request.getClaim())) {
+      boolean beingWritten =
+          replica.locks.at(position).stream()
+              .anyMatch(hold -> hold.footprint.writesOwnedAt(position));
+      if (leader.reservations.reserve(position, request.getClaim(), beingWritten)) {
         // Writers may be waiting behind these locks; reading before them would be in vain.
         for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
           hold.released.await(patience, "a lock");

@@ -50,17 +50,18 @@ final class Reservations {
   }
 
   /**
-   * Waits for a turn if this is a retry or others are queuing; false if it took none. Fails with
+   * Waits for a turn if the entity is busy or this is a retry; false if it took none. Fails with
    * {@code LOCKED} if the turn has not come yet.
    */
-  boolean reserve(long position, Claim claim) {
+  boolean reserve(long position, Claim claim, boolean beingWritten) {
     Turn turn = current(position);
     if (turn == null) {
-      if (claim.getRetries() != 0) {
+      boolean worthIt = beingWritten || claim.getRetries() != 0;
+      if (worthIt) {
         queues.put(position, new Queue());
         begin(position, claim);
       }
-      return claim.getRetries() != 0;
+      return worthIt;
     }
     Map<Long, Place> places = queues.get(position).byOwner;
     if (turn.claim().getOwner() == claim.getOwner()
@@ -89,7 +90,7 @@ final class Reservations {
       Turn turn = current(position);
       if (turn != null
           && turn.claim().getOwner() != claim.getOwner()
-          && footprint.writesAt(position)) {
+          && footprint.writesOwnedAt(position)) {
         return turn.ended();
       }
     }

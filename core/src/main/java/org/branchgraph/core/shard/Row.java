@@ -1,10 +1,12 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest version of each of some records, packed in key order into one array that never
@@ -16,7 +18,7 @@ import org.branchgraph.core.store.KeyRange;
  * entry = key length(2) value length(4) stored-key stored-value
  * </pre>
  */
-final class Row implements Cursor {
+final class Row {
   static final byte[] EMPTY = new byte[Long.BYTES];
 
   private static final int LENGTHS_BYTES = 6;
@@ -28,7 +30,7 @@ final class Row implements Cursor {
 
   Row(byte[] row, KeyRange range) {
     this(row, range.to());
-    seek(range.from());
+    seek(range.from(), range.from().length);
   }
 
   private Row(byte[] row, byte[] end) {
@@ -72,37 +74,32 @@ final class Row implements Cursor {
   /** Whether the row has exactly this version. */
   static boolean has(byte[] row, byte[] key) {
     Row cursor = new Row(row, key);
-    cursor.seek(key);
+    cursor.seek(key, key.length);
     return cursor.at < row.length && cursor.compareTo(key, key.length) == 0;
   }
 
-  @Override
-  public boolean valid() {
+  boolean valid() {
     return at < row.length && compareTo(end, end.length) < 0;
   }
 
-  @Override
-  public byte[] key() {
-    return Arrays.copyOfRange(row, at + LENGTHS_BYTES, keyEnd());
+  long stamp() {
+    return ~numbers.getLong(keyEnd() - Keys.STAMP_BYTES);
   }
 
-  @Override
-  public byte[] value() {
-    return Arrays.copyOfRange(row, keyEnd(), entryEnd());
+  /** The record's key, sharing the row's bytes. */
+  ByteString recordKey() {
+    int from = at + LENGTHS_BYTES + Keys.LAYER_BYTES;
+    return UnsafeByteOperations.unsafeWrap(row, from, keyEnd() - Keys.STAMP_BYTES - from);
   }
 
-  @Override
-  public void next() {
+  /** The record's value, sharing the row's bytes; null in a tombstone. */
+  @Nullable ByteString recordValue() {
+    return StoredValues.value(row, keyEnd(), entryEnd());
+  }
+
+  void next() {
     at = entryEnd();
   }
-
-  @Override
-  public void seek(byte[] key) {
-    seek(key, key.length);
-  }
-
-  @Override
-  public void close() {}
 
   private void seek(byte[] key, int length) {
     while (at < row.length && compareTo(key, length) < 0) {

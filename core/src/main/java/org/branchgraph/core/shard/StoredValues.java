@@ -8,6 +8,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
+import org.jspecify.annotations.Nullable;
 
 /** A version's stored value: empty for a tombstone, else the byte 1 and the record's value. */
 public final class StoredValues {
@@ -21,6 +22,11 @@ public final class StoredValues {
 
   public static ByteString value(byte[] stored) {
     return UnsafeByteOperations.unsafeWrap(stored, 1, stored.length - 1);
+  }
+
+  /** The value stored in these bytes of the array; null for a tombstone. */
+  static @Nullable ByteString value(byte[] array, int from, int to) {
+    return from == to ? null : UnsafeByteOperations.unsafeWrap(array, from + 1, to - from - 1);
   }
 
   public static void put(Batch batch, int layer, Version version, long stamp) {

@@ -28,7 +28,7 @@ import org.branchgraph.core.net.Protos;
 final class GraphReader {
   static final int PAGE_RECORDS = 4096;
 
-  private static final int ENTITY_RECORDS = 256;
+  private static final int ENTITY_RECORDS_MIN = 256;
   private static final int REPLY_BYTES = 2 << 20;
 
   private final Transaction transaction;
@@ -52,7 +52,8 @@ final class GraphReader {
       transaction.fixSnapshot();
       return entities.build();
     }
-    RecordSource source = wanted -> transaction.read(wanted, ENTITY_RECORDS, get.getContent());
+    int limit = Math.max(ENTITY_RECORDS_MIN, PAGE_RECORDS / spans.size());
+    RecordSource source = wanted -> transaction.read(wanted, limit, get.getContent());
     List<Page> pages = source.readLeading(spans, Part.OUT);
     while (!rescues.rescue(pages)) {
       pages = source.readLeading(spans, Part.OUT);
