@@ -20,6 +20,8 @@ final class Proposer {
   /** An idle leader still logs this often, which moves the closed stamp and the ceiling on. */
   private static final long IDLE_ENTRY_MILLIS = 1000;
 
+  private static final long BUSY_MILLIS = 100;
+
   /** Long enough to reach the next idle entry, and about what a failover takes anyway. */
   private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
 
@@ -137,16 +139,17 @@ final class Proposer {
     return (lane.nanos() - lastEntryNanos) / 1_000_000;
   }
 
+  /** All of a node's idle shards log at the same moment, and so share one sync and one packet. */
   private void keepAlive() {
     if (ended) {
       return;
     }
-    long pause = IDLE_ENTRY_MILLIS - millisSinceEntry();
-    if (pause <= 0) {
+    if (millisSinceEntry() >= BUSY_MILLIS) {
       entryWanted = true;
       flushSoon();
     }
-    lane.schedule(pause <= 0 ? IDLE_ENTRY_MILLIS : pause, this::keepAlive);
+    long intoPeriod = Math.floorMod(lane.nanos() / 1_000_000, IDLE_ENTRY_MILLIS);
+    lane.schedule(IDLE_ENTRY_MILLIS - intoPeriod, this::keepAlive);
   }
 
   private void flushSoon() {
