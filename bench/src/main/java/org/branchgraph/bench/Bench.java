@@ -79,6 +79,7 @@ public final class Bench {
     if (venue.local() == null && team.isFirst()) {
       scenarios.deleteForks(database);
       Patience.delete(database, scenarios.base().name());
+      main.deleteTag(scenarios.base().name());
     }
     return result;
   }
@@ -104,7 +105,8 @@ public final class Bench {
   private Scenarios mix(Branch main) {
     String baseName = venue.run() + "-base";
     if (team.isFirst()) {
-      main.fork(baseName);
+      // The tag lets later generations fork at the same stamp, however short the retention.
+      main.tag(baseName, main.fork(baseName).forkedAt());
     }
     team.meet("base");
     Branch base = Patience.get(() -> database.branch(baseName));
@@ -146,12 +148,13 @@ public final class Bench {
     result.putPasses(during);
     result.put("gc_collected", finished.stream().mapToLong(one -> one.pass().getCollected()).sum());
     // Another cluster's retention may be far longer than this run.
-    if (venue.local() != null) {
-      awaitGarbageGone(main);
+    LocalCluster local = venue.local();
+    if (local != null) {
+      awaitGarbageGone(main, local);
     }
   }
 
-  private void awaitGarbageGone(Branch main) {
+  private void awaitGarbageGone(Branch main, LocalCluster local) {
     int garbage = basin.size() - basin.live();
     int sample = Math.min(garbage, GARBAGE_SAMPLE);
     List<String> ids =
@@ -164,6 +167,7 @@ public final class Bench {
         findings.add(left + " of " + sample + " unreachable entities were never collected");
         return;
       }
+      local.up(); // Garbage waits for a killed node, which may have had transactions open.
       Tasks.sleep(Duration.ofSeconds(1));
     }
   }
