@@ -24,6 +24,7 @@ import org.branchgraph.torture.check.Event.Level;
 
 /** Clients that read and write the cells at every level, while branches are forked and synced. */
 public final class Transactions implements AutoCloseable {
+  private static final String PARTNER = "partner";
   private static final int CLIENTS = 4;
   private static final int THREADS_PER_CLIENT = 4;
   private static final int CONFINED_CLIENTS_MAX = 9;
@@ -81,9 +82,11 @@ public final class Transactions implements AutoCloseable {
   /** One loop that syncs, and one that reads the mirrors meanwhile. */
   public List<Runnable> mirrorLoops(Mirrors mirrors, Database partner) {
     SplittableRandom sizes = seeds.split();
+    Database reader = Database.connect(partner.config().withTimeout(Recorder.TIMEOUT));
+    clients.put(PARTNER, reader);
     return List.of(
         recorder.loop("syncing", SYNC_GAP, () -> sync(mirrors, partner, sizes.nextInt(20, 400))),
-        loop("reading a mirror", READER_THINK, (slot, random) -> readMirror(slot)));
+        loop("reading a mirror", READER_THINK, (slot, random) -> readMirror(reader, slot)));
   }
 
   /** Once the loops have ended: reads every cell of every branch, and deletes the forks. */
@@ -218,12 +221,11 @@ public final class Transactions implements AutoCloseable {
         });
   }
 
-  private void readMirror(Shelf.Slot slot) {
+  private void readMirror(Database reader, Shelf.Slot slot) {
     Branch mirror = mirrored.get(slot.branch().name());
     if (mirror != null) {
-      Transaction tx = mirror.transaction(Isolation.STRONG);
-      new Attempt(recorder, "partner", slot.branch().name(), Level.MIRROR, 0, tx)
-          .run(this::readAll);
+      Transaction tx = reader.branch(mirror.info()).transaction(Isolation.STRONG);
+      new Attempt(recorder, PARTNER, slot.branch().name(), Level.MIRROR, 0, tx).run(this::readAll);
     }
   }
 
