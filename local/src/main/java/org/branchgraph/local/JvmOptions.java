@@ -7,6 +7,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Sizes each node's JVM to its share of this machine. The node sizes itself from its JVM. */
@@ -43,12 +44,13 @@ final class JvmOptions {
     List<String> options = new ArrayList<>(REQUIRED);
     options.add("-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, spec.nodes()));
     options.add("-Xmx" + heapMib + "m");
-    if (spec.nodes() > 2 * cores) {
-      options.addAll(FRUGAL);
-      options.add("-Xms32m");
-    } else {
-      options.addAll(
-          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms" + heapMib / 8 + "m"));
+    boolean crowded = spec.nodes() > 2 * cores;
+    options.addAll(crowded ? FRUGAL : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    // Unlike -Xms, a percentage gives way to a smaller -Xmx among the caller's options.
+    double firstHeapPercent = 100.0 * (crowded ? 32 : heapMib / 8) / memoryMib();
+    options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", firstHeapPercent));
+    if (spec.jvmOptions().stream().anyMatch(JvmOptions::choosesCollector)) {
+      options.removeIf(JvmOptions::choosesCollector);
     }
     options.addAll(spec.jvmOptions());
     return options;
@@ -67,6 +69,10 @@ final class JvmOptions {
       count += ends.getLast() - ends.getFirst() + 1;
     }
     return count;
+  }
+
+  private static boolean choosesCollector(String option) {
+    return option.matches("-XX:\\+Use\\w+GC");
   }
 
   private static long memoryMib() {
