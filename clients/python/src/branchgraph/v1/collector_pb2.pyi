@@ -31,7 +31,7 @@ class GetCollectionRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "phase", "problem", "rescued", "seconds", "started_unix_millis", "workers"]
+    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "node", "phase", "problem", "rescued", "seconds", "started_unix_millis", "workers"]
     class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
@@ -45,6 +45,7 @@ class Pass(_message.Message):
     LINKS_FIELD_NUMBER: _ClassVar[int]
     MARKING: Pass.Phase
     MARK_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
     PHASE_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     PRUNING: Pass.Phase
@@ -64,18 +65,21 @@ class Pass(_message.Message):
     garbage: _containers.RepeatedCompositeFieldContainer[GarbageEntity]
     links: int
     mark_seconds: float
+    node: str
     phase: Pass.Phase
     problem: str
     rescued: int
     seconds: float
     started_unix_millis: int
     workers: int
-    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ...) -> None: ...
+    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ...) -> None: ...
 
 class RunPassRequest(_message.Message):
-    __slots__ = ["dry_run", "request_id"]
+    __slots__ = ["dry_run", "node", "request_id"]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     dry_run: bool
+    node: str
     request_id: int
-    def __init__(self, request_id: _Optional[int] = ..., dry_run: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., dry_run: bool = ..., node: _Optional[str] = ...) -> None: ...
