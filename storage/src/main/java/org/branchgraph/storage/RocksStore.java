@@ -87,11 +87,20 @@ public final class RocksStore implements Store, AutoCloseable {
     if (Tuning.liesInOnePosition(range)) {
       return new RocksCursor(db.newIterator(family, onePosition), range, () -> {});
     }
+    return scan(range, new ReadOptions());
+  }
+
+  @Override
+  public Cursor scanOnce(KeyRange range) {
+    return scan(range, new ReadOptions().setFillCache(false));
+  }
+
+  private Cursor scan(KeyRange range, ReadOptions options) {
     // The bound keeps RocksDB from wading through deleted keys beyond the range.
     Slice bound = new Slice(range.to());
-    ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setIterateUpperBound(bound);
+    options.setTotalOrderSeek(true).setIterateUpperBound(bound);
     return new RocksCursor(
-        db.newIterator(family, options),
+        db.newIterator(family(range.column()), options),
         range,
         () -> {
           options.close();

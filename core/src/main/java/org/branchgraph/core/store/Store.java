@@ -13,6 +13,11 @@ public interface Store {
   /** Opens a cursor on the first key of the range. It sees the store as of this call. */
   Cursor scan(KeyRange range);
 
+  /** As {@link #scan}, for a long walk whose data is not worth a place in any cache. */
+  default Cursor scanOnce(KeyRange range) {
+    return scan(range);
+  }
+
   /** Applies the batch atomically. */
   void write(Batch batch);
 

@@ -8,11 +8,12 @@ import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Done;
 
 /**
  * One worker's share of the union of all branches' links, and its marks. An entity is known by its
  * <i>home</i>: the vertex of the layer that created it. Other layers' vertices for it hang on that
- * one, so a link that any branch has counts for all that share its ends. For one thread at a time.
+ * one, so a link that any branch has counts for all that share its ends. For one thread at a time, {@link #resolve} aside.
  */
 final class MarkGraph {
   /** The index of homes, at its emptiest, and the stack. */
@@ -32,9 +33,9 @@ final class MarkGraph {
 
   private Bequests bequests;
   private SortedMap<Integer, Sightings.Builder> outgoing = new TreeMap<>();
+  private int traced;
   private int tracedLink;
   private int tracedUntil;
-  private int tracedLayer;
 
   MarkGraph(Lineage lineage, int worker, int workers) {
     this.lineage = lineage;
@@ -85,8 +86,8 @@ final class MarkGraph {
     }
     away.stream().forEach(this::attach);
     long root = Fingerprints.of(Keys.ROOT);
-    if (Fingerprints.worker(root, workers) == worker) {
-      lineage.forks(0, 0, Long.MAX_VALUE).forEach(trunk -> reach(trunk.getId(), root));
+    if (isMine(root)) {
+      lineage.forks(0, 0, Long.MAX_VALUE).forEach(trunk -> mark(home(trunk.getId(), root)));
     }
   }
 
@@ -107,22 +108,51 @@ final class MarkGraph {
     return NONE;
   }
 
+  int vertexCount() {
+    return vertices.count();
+  }
+
+  /**
+   * Replaces the targets of these vertices that lie in this share by their homes; call it for all,
+   * on any threads, before tracing. Looked up here, they overlap their cache misses. A trace down
+   * a river would wait for each in turn.
+   */
+  Done resolve(int from, int until) {
+    for (int vertex = from; vertex < until; vertex++) {
+      int layer = vertices.layer(vertex);
+      for (int link = vertices.firstLink(vertex); link < vertices.firstLink(vertex + 1); link++) {
+        long target = vertices.target(link);
+        if (isMine(target)) {
+          // The high half stays, and goes on saying whose share it is.
+          vertices.setTarget(link, Vertices.pair((int) (target >> 32), home(layer, target)));
+        }
+      }
+    }
+    return Done.DONE;
+  }
+
+  private boolean isMine(long entity) {
+    return Fingerprints.worker(entity, workers) == worker;
+  }
+
   void reach(Sightings sightings) {
     for (int i = 0; i < sightings.getEntitiesCount(); i++) {
-      reach(sightings.getLayers(i), sightings.getEntities(i));
+      mark(home(sightings.getLayers(i), sightings.getEntities(i)));
     }
   }
 
-  private void reach(int layer, long entity) {
-    int owner = Fingerprints.worker(entity, workers);
-    if (owner != worker) {
+  private void follow(long target) {
+    if (isMine(target)) {
+      mark((int) target);
+    } else {
       outgoing
-          .computeIfAbsent(owner, unused -> Sightings.newBuilder())
-          .addLayers(layer)
-          .addEntities(entity);
-      return;
+          .computeIfAbsent(Fingerprints.worker(target, workers), unused -> Sightings.newBuilder())
+          .addLayers(vertices.layer(traced))
+          .addEntities(target);
     }
-    int home = home(layer, entity);
+  }
+
+  private void mark(int home) {
     if (home != NONE && !marked.get(home)) {
       marked.set(home);
       for (int vertex = home; vertex != NONE; vertex = vertices.sibling(vertex)) {
@@ -139,12 +169,11 @@ final class MarkGraph {
   SortedMap<Integer, Sightings.Builder> trace(int steps) {
     for (int step = 0; step < steps && !isTraced(); step++) {
       if (tracedLink < tracedUntil) {
-        reach(tracedLayer, vertices.target(tracedLink++));
+        follow(vertices.target(tracedLink++));
       } else {
-        int vertex = stack.popInt();
-        tracedLayer = vertices.layer(vertex);
-        tracedLink = vertices.firstLink(vertex);
-        tracedUntil = vertices.firstLink(vertex + 1);
+        traced = stack.popInt();
+        tracedLink = vertices.firstLink(traced);
+        tracedUntil = vertices.firstLink(traced + 1);
       }
     }
     SortedMap<Integer, Sightings.Builder> reached = outgoing;

@@ -33,6 +33,8 @@ final class MarkShare {
   private static final int SLICES_MIN = 24;
 
   private static final int SCANS_AT_ONCE = 12;
+  private static final int VERTICES_PER_RESOLVE = 50_000;
+  private static final int RESOLVES_AT_ONCE = 3;
   private static final long POLL_MILLIS = 200;
 
   /** A deep, narrow graph crosses workers in tiny batches, which are not worth a thread's wake. */
@@ -136,9 +138,19 @@ final class MarkShare {
           graph.index();
           return Done.DONE;
         });
+    withGraph(false, this::resolve);
     state.setLoaded(true);
     loaded.complete(Done.DONE);
     trace();
+  }
+
+  private List<Done> resolve(MarkGraph graph) {
+    int count = graph.vertexCount();
+    return Parallel.map(
+        lane,
+        IntStream.iterate(0, at -> at < count, at -> at + VERTICES_PER_RESOLVE).boxed().toList(),
+        RESOLVES_AT_ONCE,
+        from -> lane.offload(() -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE))).await());
   }
 
   private static boolean mayHold(Shard shard, int slice, int slices) {

@@ -43,7 +43,7 @@ public final class ScanService {
     return pace.run(
         gateway.lane(),
         () -> {
-          try (Walk walk = new Walk(store, from, end)) {
+          try (Walk walk = new Walk(store.scanOnce(Walk.range(from, end)))) {
             return new ShardScan(walk, branches, request).page(end);
           }
         });
@@ -75,7 +75,7 @@ public final class ScanService {
 
   private void name(int layer, long entity, Names.Builder names) {
     long position = Fingerprints.position(layer, entity);
-    try (Walk walk = new Walk(store, Longs.toByteArray(position), position + 1)) {
+    try (Walk walk = new Walk(store.scan(Walk.range(Longs.toByteArray(position), position + 1)))) {
       for (; walk.valid(); walk.skipEntity()) {
         int length = Walk.textLength(walk.key(), ID_OFFSET);
         if (Fingerprints.of(walk.key(), ID_OFFSET, length) == entity) {

@@ -61,6 +61,10 @@ final class Vertices {
     return targets.get(link);
   }
 
+  void setTarget(int link, long target) {
+    targets.set(link, target);
+  }
+
   int sibling(int vertex) {
     return (int) pointers.get(vertex);
   }
@@ -71,7 +75,7 @@ final class Vertices {
     pointers.set(first, pair(firstLink(first), vertex));
   }
 
-  private static long pair(int high, int low) {
+  static long pair(int high, int low) {
     return (long) high << 32 | Integer.toUnsignedLong(low);
   }
 

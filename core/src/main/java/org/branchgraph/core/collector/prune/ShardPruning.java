@@ -125,7 +125,7 @@ final class ShardPruning {
   private Stop glean(Gleaning gleaning, long[] starts, long width, Stop from) {
     boolean resumed = from.key().length > 0;
     byte[] first = resumed ? from.key() : Longs.toByteArray(starts[from.start()]);
-    try (Walk walk = new Walk(store, first, shard.getTo())) {
+    try (Walk walk = new Walk(store.scanOnce(Walk.range(first, shard.getTo())))) {
       if (resumed) {
         gleaning.resume(walk);
       }

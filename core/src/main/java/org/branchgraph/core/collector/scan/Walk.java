@@ -23,10 +23,14 @@ public final class Walk implements AutoCloseable {
   private byte[] key = END;
   private int steps;
 
-  /** From a stored key, or a prefix of one, up to a position. */
-  public Walk(Store store, byte[] from, long to) {
-    cursor = store.scan(new KeyRange(Column.GRAPH, from, Longs.toByteArray(to)));
+  public Walk(Cursor cursor) {
+    this.cursor = cursor;
     arrive();
+  }
+
+  /** From a stored key, or a prefix of one, up to a position. */
+  public static KeyRange range(byte[] from, long to) {
+    return new KeyRange(Column.GRAPH, from, Longs.toByteArray(to));
   }
 
   /** The position of a stored key, or of a prefix that is long enough. */

@@ -36,6 +36,10 @@ final class Candidate {
     return state == State.DOOMED;
   }
 
+  boolean isAbsent() {
+    return state == State.ABSENT;
+  }
+
   long oldUpTo(long retained) {
     return condemnedAt == 0 ? retained : Math.min(retained, condemnedAt);
   }

@@ -37,12 +37,12 @@ final class Deletion {
     view = branch.latest();
   }
 
-  /** Returns how many entities it removed. */
-  int delete(List<Component> components) {
+  /** Returns the ids of the entities that it removed. */
+  List<String> delete(List<Component> components) {
     return delete(components, 0);
   }
 
-  private int delete(List<Component> components, int conflicts) {
+  private List<String> delete(List<Component> components, int conflicts) {
     View snapshot = view;
     Findings findings = new Findings(branch, snapshot);
     List<ByteString> keys = new ArrayList<>();
@@ -51,7 +51,7 @@ final class Deletion {
       if (!doomed.isEmpty()) {
         branch.commit(snapshot, evidence(doomed), removal(findings, keys));
       }
-      return doomed.size();
+      return doomed.stream().map(candidate -> candidate.id).toList();
     } catch (Failure failure) {
       if (failure.kind() != CONFLICT) {
         throw failure;
@@ -62,12 +62,14 @@ final class Deletion {
   }
 
   /** In halves, so that steady rescues of some components do not starve the others. */
-  private int retry(List<Component> left, int conflicts) {
+  private List<String> retry(List<Component> left, int conflicts) {
     if (left.size() == 1) {
-      return conflicts < CONFLICTS_MAX ? delete(left, conflicts + 1) : 0;
+      return conflicts < CONFLICTS_MAX ? delete(left, conflicts + 1) : List.of();
     }
     int half = left.size() / 2;
-    return delete(left.subList(0, half)) + delete(left.subList(half, left.size()));
+    List<String> removed = new ArrayList<>(delete(left.subList(0, half)));
+    removed.addAll(delete(left.subList(half, left.size())));
+    return removed;
   }
 
   private List<Candidate> judge(

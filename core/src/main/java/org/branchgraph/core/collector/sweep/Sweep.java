@@ -143,7 +143,7 @@ public final class Sweep {
     Map<Boolean, List<Component>> byReadiness =
         components.stream().collect(partitioningBy(each -> each.flaggedSince() <= fenced));
     defer(Component.membersOf(byReadiness.getOrDefault(false, List.of())));
-    return delete(byReadiness.getOrDefault(true, List.of()), fenced);
+    return delete(findings, byReadiness.getOrDefault(true, List.of()), fenced);
   }
 
   private void list(Candidate garbage) {
@@ -159,24 +159,23 @@ public final class Sweep {
     pass.setDeferred(pass.getDeferred() + newly);
   }
 
-  private long delete(List<Component> components, long fenced) {
+  private long delete(Findings findings, List<Component> components, long fenced) {
     if (components.isEmpty()) {
       return 0;
     }
     Deletion deletion = new Deletion(branch, terms.old(), fenced);
-    List<Integer> removed =
-        Parallel.map(
-            branch.lane(),
-            Component.batches(components, RECORDS_PER_COMMIT),
-            COMMITS_AT_ONCE,
-            batch -> count(batch, deletion.delete(batch)));
-    flags.liftFor(Component.membersOf(components));
-    return removed.stream().mapToLong(Integer::longValue).sum();
-  }
-
-  private int count(List<Component> batch, int removed) {
-    pass.setCollected(pass.getCollected() + removed);
-    pass.setRescued(pass.getRescued() + Component.membersOf(batch).size() - removed);
-    return removed;
+    Parallel.forEach(
+        branch.lane(),
+        Component.batches(components, RECORDS_PER_COMMIT),
+        COMMITS_AT_ONCE,
+        batch -> {
+          List<String> removed = deletion.delete(batch);
+          removed.forEach(id -> findings.candidate(id).state = Candidate.State.ABSENT);
+          pass.setCollected(pass.getCollected() + removed.size());
+          pass.setRescued(pass.getRescued() + Component.membersOf(batch).size() - removed.size());
+        });
+    List<Candidate> condemned = Component.membersOf(components);
+    flags.liftFor(condemned);
+    return condemned.stream().filter(Candidate::isAbsent).count();
   }
 }
