@@ -91,7 +91,8 @@ final class Coordinator {
           int seat = seat(gateway.catalog().view());
           String self = gateway.rpc().self();
           Router router = gateway.router();
-          if (router.members(seat).contains(self)
+          if (gateway.clock().isAgreed()
+              && router.members(seat).contains(self)
               && router.leaderOf(seat, lane.deadline(TICK_MILLIS)).equals(self)) {
             job.run();
           }

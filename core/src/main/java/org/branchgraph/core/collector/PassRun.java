@@ -12,10 +12,10 @@ import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.Mark;
 import org.branchgraph.core.collector.mark.Suspects;
 import org.branchgraph.core.collector.mark.WorkerState;
-import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
@@ -97,6 +97,9 @@ final class PassRun {
   private void attempt() {
     pass.setPhase(Pass.Phase.SCANNING).clearDeferred().clearBranchesSwept().clearGarbage();
     pass.setCollected(pass.getDryRun() ? 0 : pass.getCollected());
+    if (!gateway.clock().isAgreed()) {
+      throw UNAVAILABLE.because("the nodes have not agreed on the time yet; try again");
+    }
     long old = gateway.clock().now() - gateway.catalog().view().retention();
     // A copy that lacks a new fork would not know what that fork keeps.
     gateway.catalog().refresh(lane.deadline(FENCE_MILLIS_IN_ALL / 3));
@@ -145,7 +148,7 @@ final class PassRun {
     List<Suspects> branches = List.copyOf(mark.suspects());
     pass.setPhase(Pass.Phase.SWEEPING).setBranches(branches.size());
     oldestSnapshot = gateway.clock().now();
-    Sweep.Terms terms = new Sweep.Terms(old, budget.sweepRecords(), new Turns(), pass);
+    Sweep.Terms terms = new Sweep.Terms(old, budget.sweepRecords(), Gate.oneAtATime(), pass);
     List<Failure> failures = new ArrayList<>();
     Parallel.forEach(
         lane,

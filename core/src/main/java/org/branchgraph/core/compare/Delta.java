@@ -18,7 +18,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.shard.Router;
@@ -179,10 +179,10 @@ public final class Delta {
   /** The stretches' versions, tombstones included, the nearest layer's winning. */
   private Page read(List<Stretch> stretches, Span span, int limit, Deadline deadline) {
     List<Page> pages =
-        Gate.map(
+        Parallel.map(
             gateway.lane(),
-            Integer.MAX_VALUE,
             stretches,
+            Integer.MAX_VALUE,
             each -> versions(gateway, each.layer(), each.since(), span, limit, deadline));
     return pages.stream().reduce(Pages::overlay).orElse(Page.getDefaultInstance());
   }

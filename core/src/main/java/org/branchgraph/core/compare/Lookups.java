@@ -13,7 +13,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
@@ -67,10 +67,10 @@ public final class Lookups {
 
   private List<List<Version>> inFull(List<Span> spans, Function<List<Span>, List<Page>> read) {
     List<List<Version>> all = new ArrayList<>(spans.size());
-    Gate.map(
+    Parallel.map(
             gateway.lane(),
-            REQUESTS_AT_ONCE,
             Lists.partition(spans, SPANS_PER_REQUEST),
+            REQUESTS_AT_ONCE,
             some -> toEnds(List.copyOf(some), read))
         .forEach(all::addAll);
     return all;

@@ -20,7 +20,7 @@ import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
@@ -72,10 +72,10 @@ final class PropTable {
         Lists.transform(branches, NamedSnapshot::getSnapshot),
         deadline,
         catalog ->
-            Gate.map(
+            Parallel.map(
                 gateway.lane(),
-                BRANCHES_AT_ONCE,
                 branches,
+                BRANCHES_AT_ONCE,
                 each ->
                     rows(each, Snapshots.view(catalog, each.getSnapshot()), request, deadline)));
   }

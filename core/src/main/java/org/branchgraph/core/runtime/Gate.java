@@ -3,10 +3,7 @@ package org.branchgraph.core.runtime;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Lets a bounded number of fibers through at a time, and a bounded number wait. */
@@ -20,21 +17,24 @@ public final class Gate {
     this.waitingMax = waitingMax;
   }
 
-  /** Runs the work for every item, so many at a time, and returns the results in order. */
-  public static <T, R> List<R> map(Lane lane, int width, List<T> items, Function<T, R> work) {
-    List<Promise<R>> results = new ArrayList<>(items.size());
-    for (T item : items) {
-      if (results.size() >= width && results.get(results.size() - width).settle() != null) {
-        break;
-      }
-      results.add(lane.spawn(() -> work.apply(item)));
-    }
-    results.forEach(Promise::settle);
-    return Promise.awaitAll(results);
+  /** For fibers whose number is bounded already. */
+  public static Gate oneAtATime() {
+    return new Gate(1, Integer.MAX_VALUE);
+  }
+
+  /** Runs the work when its turn comes, unless that is too late. */
+  public <T> T pass(Deadline deadline, Supplier<T> work) {
+    return pass(
+        () -> {
+          if (deadline.passed()) {
+            throw UNAVAILABLE.because("timed out behind other long jobs; try again later");
+          }
+          return work.get();
+        });
   }
 
   /** Runs the work when its turn comes. */
-  public <T> T pass(Deadline deadline, Supplier<T> work) {
+  public <T> T pass(Supplier<T> work) {
     if (free > 0) {
       free--;
     } else if (waiting.size() < waitingMax) {
@@ -45,9 +45,6 @@ public final class Gate {
       throw UNAVAILABLE.because("this node has too many long jobs under way; try again later");
     }
     try {
-      if (deadline.passed()) {
-        throw UNAVAILABLE.because("timed out behind other long jobs; try again later");
-      }
       return work.get();
     } finally {
       if (waiting.isEmpty()) {

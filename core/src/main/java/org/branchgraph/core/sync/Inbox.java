@@ -22,7 +22,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -60,10 +60,10 @@ final class Inbox {
         parcels.stream().mapToLong(each -> ChunkFormat.cargoBytes(each.chunk())).max().orElse(0);
     int width = Math.clamp(CARGO_BYTES_AT_ONCE / (largest + 1), 1, CHUNKS_AT_ONCE);
     receive(
-        Gate.map(
+        Parallel.map(
             gateway.lane(),
-            width,
             parcels,
+            width,
             each -> store(Arrival.of(catalog, origin, each.chunk().getRun()), each, deadline)),
         deadline);
     ApplyResult.Builder result = ApplyResult.newBuilder();

@@ -14,7 +14,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.Router;
@@ -81,7 +81,7 @@ final class LayerWriter {
       return router
           .routed(
               deadline,
-              map -> Gate.map(router.lane(), REWRITES_AT_ONCE, batches(map, versions), send))
+              map -> Parallel.map(router.lane(), batches(map, versions), REWRITES_AT_ONCE, send))
           .stream()
           .reduce(0L, Math::max);
     } catch (Failure failure) {

@@ -29,7 +29,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
@@ -113,7 +113,7 @@ final class RunWriter {
     // Stragglers from earlier runs could bring back versions that pruning has since removed.
     long settled = writer.fence(deadline);
     List<Trail.HashStep> steps = new ArrayList<>();
-    Gate.map(gateway.lane(), 16, List.copyOf(cut), id -> hashSteps(id, settled, deadline))
+    Parallel.map(gateway.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
         .forEach(steps::addAll);
     steps.sort(Comparator.comparing(Trail.HashStep::anyKey, Spans.ORDER));
     storeHashes(steps, deadline);

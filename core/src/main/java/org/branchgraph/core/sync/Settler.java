@@ -19,7 +19,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
@@ -71,10 +71,10 @@ final class Settler {
     if (complete.isEmpty()) {
       return false;
     }
-    Gate.map(
+    Parallel.map(
         gateway.lane(),
-        RUNS_AT_ONCE,
         complete,
+        RUNS_AT_ONCE,
         each -> {
           writer(each).finish(each.written(), deadline);
           return Done.DONE;
@@ -136,7 +136,7 @@ final class Settler {
     // Callers that settle at the same time then mostly take different chunks.
     Collections.shuffle(due, gateway.lane().random());
     List<Spooled> round = due.stream().limit(CHUNKS_PER_ROUND).toList();
-    inbox.receive(Gate.map(gateway.lane(), CHUNKS_AT_ONCE, round, this::unspool), deadline);
+    inbox.receive(Parallel.map(gateway.lane(), round, CHUNKS_AT_ONCE, this::unspool), deadline);
     return !due.isEmpty();
   }
 
@@ -158,9 +158,8 @@ final class Settler {
             .filter(each -> !each.copy().getOwedTo().isEmpty())
             .limit(CHUNKS_PER_ROUND)
             .toList();
-    Gate.map(
+    Parallel.map(
         gateway.lane(),
-        CHUNKS_AT_ONCE,
         // Two that owe the same mirror would take it from each other in turn.
         List.copyOf(
             owing.stream()
@@ -168,6 +167,7 @@ final class Settler {
                     Collectors.toMap(
                         each -> each.copy().getOwedTo(), each -> each, (a, b) -> a, TreeMap::new))
                 .values()),
+        CHUNKS_AT_ONCE,
         each -> {
           catchUp(each);
           return Done.DONE;

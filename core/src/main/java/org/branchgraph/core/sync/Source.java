@@ -26,7 +26,7 @@ import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
@@ -111,10 +111,10 @@ final class Source {
     long bytes = 0;
     for (List<CutRequest.Piece> some : Lists.partition(pieces, PIECES_AT_ONCE)) {
       for (CutChunk chunk :
-          Gate.map(
+          Parallel.map(
               gateway.lane(),
-              PIECES_AT_ONCE,
               some,
+              PIECES_AT_ONCE,
               each -> cut(catalog, each, records, deadline))) {
         reply.addChunks(chunk);
         bytes += chunk.getChunk().size();

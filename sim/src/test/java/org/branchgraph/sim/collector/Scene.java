@@ -18,11 +18,11 @@ import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.collector.fence.Fences;
-import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -172,7 +172,7 @@ final class Scene {
                     gateway.lane().on(world.lane(), () -> done(behindFence)).await();
                     return fenced;
                   },
-                  new Sweep.Terms(old, 100_000, new Turns(), pass))
+                  new Sweep.Terms(old, 100_000, Gate.oneAtATime(), pass))
               .run();
         };
     world

@@ -13,7 +13,8 @@ import org.branchgraph.core.runtime.Done;
 /**
  * One worker's share of the union of all branches' links, and its marks. An entity is known by its
  * <i>home</i>: the vertex of the layer that created it. Other layers' vertices for it hang on that
- * one, so a link that any branch has counts for all that share its ends. For one thread at a time, {@link #resolve} aside.
+ * one, so a link that any branch has counts for all that share its ends. For one thread at a time,
+ * {@link #resolve} aside.
  */
 final class MarkGraph {
   /** The index of homes, at its emptiest, and the stack. */
@@ -114,8 +115,8 @@ final class MarkGraph {
 
   /**
    * Replaces the targets of these vertices that lie in this share by their homes; call it for all,
-   * on any threads, before tracing. Looked up here, they overlap their cache misses. A trace down
-   * a river would wait for each in turn.
+   * on any threads, before tracing. Looked up here, they overlap their cache misses. A trace down a
+   * river would wait for each in turn.
    */
   Done resolve(int from, int until) {
     for (int vertex = from; vertex < until; vertex++) {

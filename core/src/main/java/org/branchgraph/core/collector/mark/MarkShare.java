@@ -15,12 +15,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.collector.scan.Walk;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
@@ -52,7 +52,7 @@ final class MarkShare {
   private final Deque<Promise<Done>> sends = new ArrayDeque<>();
   private final Promise<Done> loaded = new Promise<>();
   private final Promise<MarkGraph> graph;
-  private final Turns turns = new Turns();
+  private final Gate turns = Gate.oneAtATime();
   private Promise<Done> tracing;
   private boolean reachedMore;
   private boolean ended;
@@ -106,7 +106,7 @@ final class MarkShare {
 
   /** Gives the work sole use of the graph, on another thread if it is slow. */
   <T> T withGraph(boolean slow, Function<MarkGraph, T> work) {
-    return turns.take(
+    return turns.pass(
         () -> {
           requireRunning();
           MarkGraph mine = graph.await();
@@ -150,7 +150,9 @@ final class MarkShare {
         lane,
         IntStream.iterate(0, at -> at < count, at -> at + VERTICES_PER_RESOLVE).boxed().toList(),
         RESOLVES_AT_ONCE,
-        from -> lane.offload(() -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE))).await());
+        from ->
+            lane.offload(() -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE)))
+                .await());
   }
 
   private static boolean mayHold(Shard shard, int slice, int slices) {

@@ -2,6 +2,7 @@ package org.branchgraph.core.collector.scan;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 
 /**
@@ -17,7 +18,7 @@ public final class Pace {
 
   private final Lane control;
   private final LongSupplier commitsApplied;
-  private final Turns turns = new Turns();
+  private final Gate turns = Gate.oneAtATime();
   private long commits;
   private long commitsPerSecond;
   private long restUntilNanos;
@@ -38,7 +39,7 @@ public final class Pace {
   private <T> T run(Supplier<T> work) {
     return commitsPerSecond <= QUIET_COMMITS_PER_SECOND
         ? control.offload(work).await()
-        : turns.take(() -> restAndRun(work));
+        : turns.pass(() -> restAndRun(work));
   }
 
   private <T> T restAndRun(Supplier<T> work) {

@@ -7,7 +7,6 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
-import org.branchgraph.core.store.Store;
 
 /** A cursor over stored versions that reads their keys in place and counts its steps. */
 public final class Walk implements AutoCloseable {

@@ -89,8 +89,12 @@ final class Flags {
   /** An entity that was removed took its own flags along. */
   private static Set<ByteString> flagsFor(List<Candidate> condemned) {
     Set<ByteString> keys = new LinkedHashSet<>();
-    condemned.stream().filter(each -> !each.isAbsent()).forEach(each -> keys.add(Keys.condemned(each.id)));
-    targetsOf(condemned).filter(each -> !each.isAbsent()).forEach(each -> keys.add(Keys.sourcesCondemned(each.id)));
+    condemned.stream()
+        .filter(each -> !each.isAbsent())
+        .forEach(each -> keys.add(Keys.condemned(each.id)));
+    targetsOf(condemned)
+        .filter(each -> !each.isAbsent())
+        .forEach(each -> keys.add(Keys.sourcesCondemned(each.id)));
     return keys;
   }
 

@@ -13,8 +13,8 @@ import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.GarbageEntity;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.collector.scan.Turns;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -33,7 +33,7 @@ public final class Sweep {
    * @param largeRounds lets one sweep at a time come near that many
    * @param pass says whether this is a dry run, and takes the counts
    */
-  public record Terms(long old, long recordsMax, Turns largeRounds, Pass.Builder pass) {}
+  public record Terms(long old, long recordsMax, Gate largeRounds, Pass.Builder pass) {}
 
   private final BranchAccess branch;
   private final Advice advice;
@@ -68,7 +68,7 @@ public final class Sweep {
       if (survey.nextUnread() == null && !seeds.hasNext()) {
         sweep(survey.findings(), components);
       } else {
-        terms.largeRounds().take(() -> largeRound(survey, seeds));
+        terms.largeRounds().pass(() -> largeRound(survey, seeds));
       }
     }
     if (!pass.getDryRun()) {
