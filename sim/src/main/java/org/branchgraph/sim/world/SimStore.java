@@ -70,13 +70,8 @@ public final class SimStore implements Store {
 
   @Override
   public long approximateBytes(KeyRange range) {
-    long bytes = 0;
-    try (Cursor cursor = scan(range)) {
-      for (; cursor.valid(); cursor.next()) {
-        bytes += cursor.key().length + cursor.value().length;
-      }
-    }
-    return bytes;
+    Treap tree = current[range.column().ordinal()];
+return Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from());
   }
 
   @Override

@@ -8,7 +8,25 @@ import org.jspecify.annotations.Nullable;
  * An immutable sorted map, where null is the empty one. A change shares most of the old tree, so
  * keeping a past state, for a cursor or a crash, costs one reference.
  */
-record Treap(byte[] key, byte[] value, int rank, @Nullable Treap left, @Nullable Treap right) {
+record Treap(byte[] key, byte[] value, int rank, @Nullable Treap left, @Nullable Treap right, long bytes) {
+  private Treap(byte[] key, byte[] value, int rank, @Nullable Treap left, @Nullable Treap right) {
+    this(key, value, rank, left, right, key.length + value.length + bytes(left) + bytes(right));
+  }
+
+  private static long bytes(@Nullable Treap tree) {
+    return tree == null ? 0 : tree.bytes;
+  }
+
+  /** The size of the keys below this one, with their values. */
+  static long bytesBelow(@Nullable Treap tree, byte[] key) {
+    if (tree == null) {
+      return 0;
+    }
+    return Arrays.compareUnsigned(tree.key, key) < 0
+        ? tree.bytes - bytes(tree.right) + bytesBelow(tree.right, key)
+        : bytesBelow(tree.left, key);
+  }
+
   static Treap put(@Nullable Treap tree, byte[] key, byte[] value) {
     int rank = Hashing.murmur3_32_fixed().hashBytes(key).asInt();
     return insert(tree, new Treap(key, value, rank, null, null));

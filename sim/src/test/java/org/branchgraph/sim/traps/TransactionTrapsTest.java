@@ -53,7 +53,19 @@ class TransactionTrapsTest {
   }
 
   @Test
-  void aLinkAndTheDeleteOfItsTargetDoNotBothCommit() {
+  void aReaderWaitsForAShardThatHasNotHeardTheDecision() {
+    Stage.play(
+        stage -> {
+          stage.drop(2, DECIDE, stage.rightShard);
+          long stamp = addToBoth(stage, stage.via(2)).commit();
+          SimTransaction reader = stage.via(stage.world.random().nextInt(2)).weakAfter(stamp);
+
+          assertThat(reader.number(stage.right, "level")).isEqualTo(1);
+          assertThat(reader.number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test void aLinkAndTheDeleteOfItsTargetDoNotBothCommit() {
     Stage.play(stage -> raceLinkAgainstDelete(stage, stage.right));
   }
 
@@ -158,13 +170,14 @@ class TransactionTrapsTest {
   void aNewLeaderStampsAboveAllThatTheOldOneMayHavePromised() {
     Stage.play(
         stage -> {
-          SimTransaction reader = stage.via(0).strong();
-
-          stage.deposeLeft();
+          SimBranch viaOldLeader = stage.via(0);
+viaOldLeader.weak().get(stage.left);
+stage.deposeLeft();
           SimTransaction writer = stage.via(1).weak();
           writer.set(stage.left, Map.of("level", 1));
           long written = writer.commit();
-          long level = reader.number(stage.left, "level");
+stage.world.sleep(100);
+SimTransaction reader = viaOldLeader.weak(); long level = reader.number(stage.left, "level");
 
           assertThat(level).isEqualTo(written <= reader.snapshot() ? 1 : 0);
         });

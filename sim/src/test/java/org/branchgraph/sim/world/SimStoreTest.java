@@ -40,6 +40,7 @@ class SimStoreTest {
       }
       store.write(batch);
       assertThat(rest(cursor)).isEqualTo(before);
+assertThat(store.approximateBytes(new KeyRange(Column.GRAPH, key(50), key(150)))).isEqualTo(2L * model.subMap(50, 150).size());
     }
   }
 
