@@ -1,5 +1,8 @@
 package org.branchgraph.core.transaction;
 
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import java.util.List;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.catalog.Branch;
@@ -38,6 +41,7 @@ final class WeakSnapshot implements Snapshot {
   /** The snapshot cannot drop below what was demanded, or what was seen. */
   private long lowest;
 
+  private boolean droppedBack;
   private boolean behindFence;
 
   WeakSnapshot(BranchReader layers, Begin begin) {
@@ -57,13 +61,17 @@ final class WeakSnapshot implements Snapshot {
       try {
         reply = readOwn(request, deadline.within(patience));
       } catch (Failure failure) {
-        if (!failure.isTransient()) {
+        if (failure.kind() == EXPIRED && droppedBack) {
+          throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");
+        } else if (!failure.isTransient()) {
           throw failure;
         } else if (!dropBack(spans, deadline)) {
           deadline.backOff(tries + Byte.SIZE, failure);
         }
       }
     }
+    // What was found absent may have been deleted below the horizon, and its tombstone pruned.
+    lowest = Math.max(lowest, Math.min(stamp, gateway.catalog().view().horizon()));
     for (Page page : reply.getPagesList()) {
       for (Version version : page.getVersionsList()) {
         lowest = Math.max(lowest, version.getStamp());
@@ -104,6 +112,7 @@ final class WeakSnapshot implements Snapshot {
     if (served == 0 || fallback < lowest || (stamp != 0 && fallback >= stamp)) {
       return false;
     }
+    droppedBack = true;
     stamp = fallback;
     oldest = fallback;
     behindFence |= fallback < gateway.transactions().floor();

@@ -71,7 +71,7 @@ public final class SimStore implements Store {
   @Override
   public long approximateBytes(KeyRange range) {
     Treap tree = current[range.column().ordinal()];
-return Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from());
+    return Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from());
   }
 
   @Override

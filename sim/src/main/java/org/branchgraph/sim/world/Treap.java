@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * An immutable sorted map, where null is the empty one. A change shares most of the old tree, so
  * keeping a past state, for a cursor or a crash, costs one reference.
  */
-record Treap(byte[] key, byte[] value, int rank, @Nullable Treap left, @Nullable Treap right, long bytes) {
+record Treap(
+    byte[] key, byte[] value, int rank, @Nullable Treap left, @Nullable Treap right, long bytes) {
   private Treap(byte[] key, byte[] value, int rank, @Nullable Treap left, @Nullable Treap right) {
     this(key, value, rank, left, right, key.length + value.length + bytes(left) + bytes(right));
   }

@@ -65,7 +65,8 @@ class TransactionTrapsTest {
         });
   }
 
-  @Test void aLinkAndTheDeleteOfItsTargetDoNotBothCommit() {
+  @Test
+  void aLinkAndTheDeleteOfItsTargetDoNotBothCommit() {
     Stage.play(stage -> raceLinkAgainstDelete(stage, stage.right));
   }
 
@@ -171,13 +172,14 @@ class TransactionTrapsTest {
     Stage.play(
         stage -> {
           SimBranch viaOldLeader = stage.via(0);
-viaOldLeader.weak().get(stage.left);
-stage.deposeLeft();
+          viaOldLeader.weak().get(stage.left);
+          stage.deposeLeft();
           SimTransaction writer = stage.via(1).weak();
           writer.set(stage.left, Map.of("level", 1));
           long written = writer.commit();
-stage.world.sleep(100);
-SimTransaction reader = viaOldLeader.weak(); long level = reader.number(stage.left, "level");
+          stage.world.sleep(100);
+          SimTransaction reader = viaOldLeader.weak();
+          long level = reader.number(stage.left, "level");
 
           assertThat(level).isEqualTo(written <= reader.snapshot() ? 1 : 0);
         });

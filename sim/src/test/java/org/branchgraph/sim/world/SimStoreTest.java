@@ -40,7 +40,8 @@ class SimStoreTest {
       }
       store.write(batch);
       assertThat(rest(cursor)).isEqualTo(before);
-assertThat(store.approximateBytes(new KeyRange(Column.GRAPH, key(50), key(150)))).isEqualTo(2L * model.subMap(50, 150).size());
+      assertThat(store.approximateBytes(new KeyRange(Column.GRAPH, key(50), key(150))))
+          .isEqualTo(2L * model.subMap(50, 150).size());
     }
   }
 

@@ -52,6 +52,10 @@ public final class Pruner {
     boolean mayScan = fullScanRest.passed();
     long scanMillis = 0;
     for (Replica replica : due) {
+      if (!replica.isLeader()) {
+        // It was deposed, or even removed, while the others were pruned.
+        continue;
+      }
       long shardBegan = lane.nanos();
       ShardPruning pruning = new ShardPruning(gateway, replica, store, pace, holds);
       // A shard that fails is taken up again, from where its log says that it stands.
