@@ -1,5 +1,6 @@
 package org.branchgraph.core.branch;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -46,7 +47,8 @@ public final class Janitor {
 
   private void expire() {
     long now = gateway.clock().now();
-    List<Branch> due = catalog.view().branches().filter(branch -> isDue(branch, now)).toList();
+    Stream<Branch> all = catalog.view().branches();
+    List<Branch> due = lane.offload(() -> all.filter(each -> isDue(each, now)).toList()).await();
     inBatches(
         due,
         (update, seen) -> {

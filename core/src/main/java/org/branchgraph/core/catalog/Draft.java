@@ -1,5 +1,6 @@
 package org.branchgraph.core.catalog;
 
+import java.util.TreeMap;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
 import java.util.Collection;
@@ -14,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** One run of an update's body: it notes what was read, as guards, and what is to be written. */
 public final class Draft implements Catalog.Update {
   private final Edition base;
-  private final Map<String, Guard> guards = new LinkedHashMap<>();
-  private final Map<String, RowChange> changes = new LinkedHashMap<>();
+
+  // Sorted, because neighbouring rows are found and stored faster one after the other.
+  private final Map<String, Guard> guards = new TreeMap<>();
+  private final Map<String, RowChange> changes = new TreeMap<>();
 
   Draft(Edition base) {
     this.base = base;

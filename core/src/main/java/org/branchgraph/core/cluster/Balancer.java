@@ -23,9 +23,12 @@ final class Balancer {
   private static final double MOVE_BELOW = 0.75;
 
   /** A smaller share of a node's weight is not worth the trouble. */
-  private static final double SHARE_MIN = 0.02;
+  private static final double SHARE_MIN = 0.05;
 
-  private static final double SPLIT_ABOVE_MEAN = 1.25;
+  /** Copies and splits are dear, and are made only for nodes this far from the mean. */
+  private static final double OVERLOADED = 1.25;
+
+  private static final double UNDERUSED = 0.6;
 
   /** A burst is no reason to split, and a changed group's figures take a while to be true. */
   private static final long PATIENCE_MILLIS = 5000;
@@ -40,6 +43,9 @@ final class Balancer {
 
   void plan(Census census, Plan plan) {
     resting.values().removeIf(Deadline::passed);
+    if (plan.isRepairing()) {
+      return;
+    }
     List<Seat> seats = plan.available();
     double mean = seats.stream().mapToDouble(seat -> seat.weight).average().orElse(0);
     // Where every node holds every shard, a split leaves them as busy as before.
@@ -55,8 +61,8 @@ final class Balancer {
     Map<Integer, Deadline> stillHot = new HashMap<>();
     for (Seat seat : heavy) {
       List<Census.Group> groups = changeable(plan, seat);
-      boolean helped = handOver(plan, seat, groups) || move(plan, seat, groups);
-      if (!helped && maySplit && seat.weight > SPLIT_ABOVE_MEAN * mean) {
+      boolean helped = handOver(plan, seat, groups) || move(plan, seat, groups, mean);
+      if (!helped && maySplit && seat.weight > OVERLOADED * mean) {
         groups.stream()
             .filter(group -> isHot(group, census.rules) && isLedBy(group, seat))
             .findFirst()
@@ -69,6 +75,7 @@ final class Balancer {
   /** The heaviest first. */
   private List<Census.Group> changeable(Plan plan, Seat seat) {
     return seat.groups.stream()
+        .filter(group -> group.id() != CatalogMachine.GROUP)
         .filter(group -> plan.isFree(group) && group.isWhole() && !resting.containsKey(group.id()))
         .sorted(Comparator.comparingDouble(group -> -plan.weight(group, memberAt(group, seat))))
         .toList();
@@ -81,7 +88,8 @@ final class Balancer {
               group.row.getMembersList(),
               Comparator.comparingDouble(each -> plan.seat(each).weight));
       if (isLedBy(group, from)
-          && helps(from, plan.seat(lightest), Seat.ofLeading(group), HAND_OVER_BELOW)) {
+          && Seat.ofLeading(group) >= SHARE_MIN * from.weight
+          && fits(from, plan.seat(lightest), Seat.ofLeading(group), HAND_OVER_BELOW)) {
         plan.prefer(group, lightest);
         rest(group);
         return true;
@@ -90,11 +98,16 @@ final class Balancer {
     return false;
   }
 
-  private boolean move(Plan plan, Seat from, List<Census.Group> groups) {
+  private boolean move(Plan plan, Seat from, List<Census.Group> groups, double mean) {
     for (Census.Group group : groups) {
       Member member = memberAt(group, from);
       Seat to = plan.target(group, member);
-      if (to != null && helps(from, to, plan.weight(group, member), MOVE_BELOW)) {
+      double weight = plan.weight(group, member);
+      if (to == null || !fits(from, to, weight, MOVE_BELOW)) {
+        continue;
+      }
+      boolean relieves = from.weight > OVERLOADED * mean && weight >= SHARE_MIN * from.weight;
+      if (relieves || to.weight < UNDERUSED * mean) {
         plan.move(group, member, to, "to even the load");
         rest(group);
         return true;
@@ -117,10 +130,8 @@ final class Balancer {
     resting.put(group.id(), lane.deadline(PATIENCE_MILLIS));
   }
 
-  private static boolean helps(Seat from, Seat to, double weight, double below) {
-    return to.available
-        && weight >= SHARE_MIN * from.weight
-        && to.weight + weight < below * from.weight;
+  private static boolean fits(Seat from, Seat to, double weight, double below) {
+    return to.available && to.weight + weight < below * from.weight;
   }
 
   private static boolean isHot(Census.Group group, Rules rules) {

@@ -82,10 +82,12 @@ final class Mover {
     return DONE;
   }
 
+  /** Waits for a successor to catch up, unless the whole group is stopping. */
   private void stepDown(int group, Deadline deadline) {
+    List<Member> members = site.log(group).members();
     for (int tries = 0; site.led().contains(group); tries++) {
-      Failure failure = lane.start(() -> handOver(group, site.log(group).members())).settle();
-      if (failure == null) {
+      Failure failure = lane.start(() -> handOver(group, members)).settle();
+      if (failure == null || members.stream().noneMatch(this::isWilling)) {
         return;
       }
       deadline.backOff(tries, failure);

@@ -67,6 +67,11 @@ final class Plan {
     return seats.values().stream().filter(seat -> seat.available).toList();
   }
 
+  /** Whether replicas are on their way off nodes that cannot keep them. */
+  boolean isRepairing() {
+    return seats.values().stream().anyMatch(seat -> seat.leaving > 0 && !seat.available);
+  }
+
   /** How many nodes are not being retired. */
   int size() {
     return staying.size();
@@ -123,6 +128,7 @@ final class Plan {
     to.receiving++;
     to.weight += weight(group, leaving);
     if (leaving != null) {
+      seat(leaving).leaving++;
       seat(leaving).weight -= weight(group, leaving);
     }
   }

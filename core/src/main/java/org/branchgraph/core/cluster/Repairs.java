@@ -40,7 +40,8 @@ final class Repairs {
             .filter(member -> trouble(census, member) != null)
             .findFirst()
             .orElse(null);
-    if (members.size() > wanted && (troubled != null || group.isWhole())) {
+    boolean spare = group.isWhole() || (troubled != null && group.behind().contains(troubled));
+    if (members.size() > wanted && spare) {
       Member surplus = troubled == null ? members.getLast() : troubled;
       plan.decide(
           group,

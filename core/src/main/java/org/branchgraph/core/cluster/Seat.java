@@ -27,6 +27,7 @@ final class Seat {
   double weight;
   int sending;
   int receiving;
+  int leaving;
 
   /** The plan changes its row, which one update can do only once. */
   boolean rowChanged;

@@ -31,6 +31,7 @@ final class ShardSite implements Site {
     long reads;
     double commitRate;
     double readRate;
+    int samplesAsLeader;
   }
 
   private final Rpc rpc;
@@ -117,7 +118,10 @@ final class ShardSite implements Site {
       double seconds = elapsed / 1e9;
       double weight = Math.min(1, seconds / SMOOTHING_SECONDS);
       Load load = replica.load();
-      meter.commitRate += weight * ((load.commits() - meter.commits) / seconds - meter.commitRate);
+      // Only a leader counts commits, so a new one has no past worth averaging in.
+      meter.samplesAsLeader = replica.isLeader() ? meter.samplesAsLeader + 1 : 0;
+      double commitRate = (load.commits() - meter.commits) / seconds;
+      meter.commitRate += (meter.samplesAsLeader > 2 ? weight : 1) * (commitRate - meter.commitRate);
       meter.readRate += weight * ((load.reads() - meter.reads) / seconds - meter.readRate);
       meter.commits = load.commits();
       meter.reads = load.reads();

@@ -41,6 +41,8 @@ class StewardTest {
     private final List<String> acknowledged = new ArrayList<>();
     private final List<Promise<Done>> fibers = new ArrayList<>();
     private int next;
+    private int failures;
+    private long slowestMillis;
     private boolean stopped;
 
     Writer(SimCluster cluster, SimBranch branch, int count, long pauseMillis) {
@@ -54,9 +56,13 @@ class StewardTest {
     private void write(World world, SimBranch own, long pauseMillis) {
       while (!stopped) {
         String id = "w" + next++;
+        long began = world.millis();
         if (ClientError.codeOf(() -> own.write(tx -> tx.create(id, "T", Map.of()))) == null) {
           acknowledged.add(id);
+        } else {
+          failures++;
         }
+        slowestMillis = Math.max(slowestMillis, world.millis() - began);
         world.sleep(pauseMillis);
       }
     }
@@ -143,6 +149,8 @@ class StewardTest {
                       .allMatch(
                           each ->
                               node(status, each.name()).getState() == NodeStatus.State.RETIRED));
+          assertThat(writer.failures).isZero();
+          assertThat(writer.slowestMillis).as("the slowest commit, in simulated time").isLessThan(500);
           leaving.forEach(SimNode::crash);
 
           writer.stopAndCheck();
@@ -174,26 +182,52 @@ class StewardTest {
   }
 
   @Test
-  void aLargeBranchSplitsAndItsShardsGoWithIt() {
+  void aRollingRestartFailsNoCommit() {
     Seeds.run(
-        2,
+        4,
         world -> {
-          SimSpec spec = SimSpec.of(3).withRetention(5000);
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          Writer writer = new Writer(cluster, cluster.client().branch("main"), 4, 20);
+
+          for (SimNode node : cluster.nodes()) {
+            node.stop();
+            world.sleep(1000);
+            node.start();
+            cluster.awaitHealthy();
+          }
+
+          writer.stopAndCheck();
+          assertThat(writer.failures).isZero();
+          assertThat(writer.slowestMillis).as("the slowest commit, in simulated time").isLessThan(500);
+        });
+  }
+
+  @Test
+  void theShardsThatLargeBranchesSplitOffGoWithThem() {
+    World.run(
+        1,
+        world -> {
+          SimSpec spec = SimSpec.of(1).withLanes(1).withRetention(600_000);
           SimCluster cluster =
               SimCluster.start(world, spec.withRules(rules -> rules.setSplitBytes(20_000)));
-          SimBranch large = cluster.client().branch("main").fork("large");
-          large.write(
-              tx -> {
-                for (int i = 0; i < 800; i++) {
-                  tx.create("e" + i, "T", Map.of());
-                  tx.link("root", "contains", "e" + i);
-                }
-              });
-          world.sleep(2000);
+          SimClient client = cluster.client();
+          for (int night = 0; night < 3; night++) {
+            SimBranch large = client.branch("main").fork("large");
+            create(large, "e", 2000);
+            int before = cluster.status().getShardsCount();
+            awaitSettled(cluster, status -> status.getShardsCount() >= before + 3);
+            assertThat(entities(large)).isEqualTo(2001);
+            client.deleteBranch("large");
+          }
 
-          ClusterStatus split = awaitSettled(cluster, status -> status.getShardsCount() >= 9);
-          assertThat(entities(large)).isEqualTo(801);
-          assertThat(split.getHealthy()).isTrue();
+          world.sleep(Duration.ofHours(3).toMillis());
+
+          assertThat(cluster.status().getShardsList())
+              .as("the catalog, main's shard, and two for forks")
+              .hasSize(4);
+          SimBranch late = client.branch("main").fork("late");
+          create(late, "e", 1);
+          assertThat(entities(late)).isEqualTo(2);
         });
   }
 

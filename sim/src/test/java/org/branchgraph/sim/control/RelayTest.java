@@ -1,0 +1,56 @@
+package org.branchgraph.sim.control;
+
+import java.util.Comparator;
+import org.branchgraph.api.CreateTokenRequest;
+import org.branchgraph.api.ErrorCode;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.branchgraph.api.RevokeTokenRequest;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+import org.branchgraph.api.TokenInfo;
+import org.branchgraph.api.TokensGrpc;
+import org.branchgraph.sim.world.World;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.control.Checks.assertRefused;
+import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.create;
+import static org.branchgraph.sim.control.Checks.entities;
+import static org.branchgraph.sim.control.Checks.node;
+
+/** A cluster large enough for the catalog and the surveys to go through relays. */
+class RelayTest {
+  private static final int NODES = 70;
+
+  @Test
+  void theCatalogReachesEveryNodeWhenARelayDies() {
+    World.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(NODES).withLanes(1));
+          List<SimNode> inOrder =
+              cluster.nodes().stream().sorted(Comparator.comparing(SimNode::address)).toList();
+          CreateTokenRequest request = CreateTokenRequest.newBuilder().setUser("rita").build();
+          TokenInfo token = cluster.client().call(TokensGrpc.getCreateTokenMethod(), request);
+          world.sleep(35_000);
+
+          inOrder.getFirst().crash();
+          world.sleep(3000);
+          RevokeTokenRequest revoke = RevokeTokenRequest.newBuilder().setId(token.getId()).build();
+          cluster.client().call(TokensGrpc.getRevokeTokenMethod(), revoke);
+          world.sleep(500);
+
+          for (SimNode node : inOrder.subList(1, NODES)) {
+            SimClient client = new SimClient(world, List.of(node), token.getSecret());
+            assertRefused(ErrorCode.DENIED, () -> client.branch("main"));
+          }
+          awaitSettled(cluster, status -> node(status, inOrder.getFirst().name()).getReplicas() == 0);
+        });
+  }
+}
