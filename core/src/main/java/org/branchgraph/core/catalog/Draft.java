@@ -1,13 +1,12 @@
 package org.branchgraph.core.catalog;
 
-import java.util.TreeMap;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

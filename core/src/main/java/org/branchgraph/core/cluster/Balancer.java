@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -25,7 +26,7 @@ final class Balancer {
   /** A smaller share of a node's weight is not worth the trouble. */
   private static final double SHARE_MIN = 0.05;
 
-  /** Copies and splits are dear, and are made only for nodes this far from the mean. */
+  /** Copies and splits are dear, so they need a node that is well above or below the mean. */
   private static final double OVERLOADED = 1.25;
 
   private static final double UNDERUSED = 0.6;
@@ -107,7 +108,8 @@ final class Balancer {
         continue;
       }
       boolean relieves = from.weight > OVERLOADED * mean && weight >= SHARE_MIN * from.weight;
-      if (relieves || to.weight < UNDERUSED * mean) {
+      boolean fills = to.weight < UNDERUSED * mean || to.weight + weight <= mean;
+      if (relieves || fills) {
         plan.move(group, member, to, "to even the load");
         rest(group);
         return true;

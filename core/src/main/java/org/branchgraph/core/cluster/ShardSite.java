@@ -121,7 +121,8 @@ final class ShardSite implements Site {
       // Only a leader counts commits, so a new one has no past worth averaging in.
       meter.samplesAsLeader = replica.isLeader() ? meter.samplesAsLeader + 1 : 0;
       double commitRate = (load.commits() - meter.commits) / seconds;
-      meter.commitRate += (meter.samplesAsLeader > 2 ? weight : 1) * (commitRate - meter.commitRate);
+      meter.commitRate +=
+          (meter.samplesAsLeader > 2 ? weight : 1) * (commitRate - meter.commitRate);
       meter.readRate += weight * ((load.reads() - meter.reads) / seconds - meter.readRate);
       meter.commits = load.commits();
       meter.reads = load.reads();

@@ -1,5 +1,20 @@
 package org.branchgraph.core.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Draft;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -9,7 +24,11 @@ class PlacementTest {
     for (int i = 0; i < hosts * nodesPerHost; i++) {
       int host = i / nodesPerHost;
       nodes.add(
-          NodeRow.newBuilder().setAddress("n" + i).setHost("h" + host).setZone("z" + host % zones).build());
+          NodeRow.newBuilder()
+              .setAddress("n" + i)
+              .setHost("h" + host)
+              .setZone("z" + host % zones)
+              .build());
     }
     Charter charter = new Charter(nodes, Policy.defaults().build(), 1);
     return Draft.viewOf(Draft.first(update -> charter.write(update, 1)));
@@ -46,7 +65,9 @@ class PlacementTest {
             .map(node -> NodeReport.newBuilder().setAddress(node.getAddress()).build())
             .toList();
     List<NodeReport> otherHosts =
-        all.stream().filter(each -> !Roster.row(view, each.getAddress()).getHost().equals(host)).toList();
+        all.stream()
+            .filter(each -> !Roster.row(view, each.getAddress()).getHost().equals(host))
+            .toList();
     Function<List<NodeReport>, Seat> target =
         reports -> {
           Census census = new Census(view, reports);

@@ -70,6 +70,29 @@ class FoundingTest {
   }
 
   @Test
+  void commitsGoOnWhileTheCatalogIsDown() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          cluster.client().branch("main").fork("wet");
+          world.sleep(100);
+          cluster.nodes().forEach(node -> cluster.replication().hold(0, node.address()));
+
+          for (int second = 0; second < 70; second++) {
+            create(cluster.client().branch("wet"), second + "/", 1);
+            world.sleep(1000);
+          }
+
+          SimBranch wet = cluster.client().branch("wet");
+          assertThat(entities(wet)).isEqualTo(71);
+          assertThatThrownBy(() -> wet.fork("refused")).isInstanceOf(ClientError.class);
+          cluster.replication().releaseAll();
+          assertThat(entities(wet.fork("wetter"))).isEqualTo(71);
+        });
+  }
+
+  @Test
   void aClockThatIsHoursOffDoesNotMoveTheClusters() {
     Seeds.run(
         8,

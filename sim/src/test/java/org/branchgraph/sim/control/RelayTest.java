@@ -1,28 +1,22 @@
 package org.branchgraph.sim.control;
 
+import static org.branchgraph.sim.control.Checks.assertRefused;
+import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.node;
+
 import java.util.Comparator;
+import java.util.List;
 import org.branchgraph.api.CreateTokenRequest;
 import org.branchgraph.api.ErrorCode;
-import java.util.HashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import org.branchgraph.api.RevokeTokenRequest;
-import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.api.TokenInfo;
+import org.branchgraph.api.TokensGrpc;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
-import org.junit.jupiter.api.Test;
-import org.branchgraph.api.TokenInfo;
-import org.branchgraph.api.TokensGrpc;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.branchgraph.sim.control.Checks.assertRefused;
-import static org.branchgraph.sim.control.Checks.awaitSettled;
-import static org.branchgraph.sim.control.Checks.create;
-import static org.branchgraph.sim.control.Checks.entities;
-import static org.branchgraph.sim.control.Checks.node;
+import org.junit.jupiter.api.Test;
 
 /** A cluster large enough for the catalog and the surveys to go through relays. */
 class RelayTest {
@@ -50,7 +44,8 @@ class RelayTest {
             SimClient client = new SimClient(world, List.of(node), token.getSecret());
             assertRefused(ErrorCode.DENIED, () -> client.branch("main"));
           }
-          awaitSettled(cluster, status -> node(status, inOrder.getFirst().name()).getReplicas() == 0);
+          awaitSettled(
+              cluster, status -> node(status, inOrder.getFirst().name()).getReplicas() == 0);
         });
   }
 }

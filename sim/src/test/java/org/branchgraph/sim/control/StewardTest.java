@@ -3,9 +3,11 @@ package org.branchgraph.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.Checks.assertRefused;
 import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +16,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MoveRequest;
@@ -31,6 +32,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -150,7 +152,9 @@ class StewardTest {
                           each ->
                               node(status, each.name()).getState() == NodeStatus.State.RETIRED));
           assertThat(writer.failures).isZero();
-          assertThat(writer.slowestMillis).as("the slowest commit, in simulated time").isLessThan(500);
+          assertThat(writer.slowestMillis)
+              .as("the slowest commit, in simulated time")
+              .isLessThan(500);
           leaving.forEach(SimNode::crash);
 
           writer.stopAndCheck();
@@ -198,7 +202,9 @@ class StewardTest {
 
           writer.stopAndCheck();
           assertThat(writer.failures).isZero();
-          assertThat(writer.slowestMillis).as("the slowest commit, in simulated time").isLessThan(500);
+          assertThat(writer.slowestMillis)
+              .as("the slowest commit, in simulated time")
+              .isLessThan(500);
         });
   }
 
