@@ -13,7 +13,10 @@ import org.branchgraph.client.Database;
 
 /** Finds the load to offer, if the workload leaves that open, and measures at it. */
 final class Measurement {
-  private static final int WARMUP_CLIENTS = 128;
+  private static final int WARMUP_CLIENTS = 1024;
+  private static final int WARMUP_ROUNDS_MAX = 6;
+  private static final double WARMUP_GAIN_MIN = 1.05;
+  private static final double FIRST_TRIAL_SHARE = 0.7;
   private static final double TRIAL_SECONDS_MAX = 4;
   private static final int ATTEMPTS_MAX = 6;
   private static final double STEP_DOWN = 0.8;
@@ -91,14 +94,30 @@ final class Measurement {
     var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
     double trialSeconds = Math.min(TRIAL_SECONDS_MAX, workload.seconds());
     progress.accept("Warming up, then searching for the highest rate within the limits");
-    var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());
-    Tally warm = traffic.run(crowd, workload.warmupSeconds(), trialSeconds / 2, tally -> {});
-    double rate =
-        RateSearch.highest(
-            warm.perSecond(Sum.ANSWERED), offered -> sustains(traffic, offered, trialSeconds));
+    double guess = FIRST_TRIAL_SHARE * warmUp(traffic, trialSeconds);
+    double rate = RateSearch.highest(guess, offered -> sustains(traffic, offered, trialSeconds));
     check(scenarios, audit);
     discard(scenarios);
     return rate;
+  }
+
+  /**
+   * Saturates the cluster until it stops getting faster, and returns the rate reached. A search that
+   * began while the nodes were still compiling would never come back to the rates that failed then.
+   */
+  private double warmUp(Traffic traffic, double trialSeconds) {
+    var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());
+    double best = 0;
+    for (int round = 0; round < WARMUP_ROUNDS_MAX; round++) {
+      Tally tally = traffic.run(crowd, workload.warmupSeconds() / 2, trialSeconds, counted -> {});
+      double rate = tally.perSecond(Sum.ANSWERED);
+      progress.accept("  " + describe(rate) + " with " + crowd.clients() + " clients");
+      if (rate < best * WARMUP_GAIN_MIN) {
+        return Math.max(best, rate);
+      }
+      best = rate;
+    }
+    return best;
   }
 
   /** One pause can spoil so short a trial, so a rate that fails gets a second one. */

@@ -2,6 +2,7 @@ package org.branchgraph.core.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
@@ -10,7 +11,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class LayerScan {
   private final Replica replica;
   private final ReadRequest request;
   private final long stamp;
+  private boolean usesCache;
   private long newest;
   private long validUntil = Long.MAX_VALUE;
   private int bytes;
@@ -35,6 +37,8 @@ final class LayerScan {
     this.replica = replica;
     this.request = request;
     this.stamp = stamp;
+    // What forks inherit has a cache of its own, and is seldom the present state.
+    usesCache = replica.isLeader() && !request.getPinned() && !request.getHistory();
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */
@@ -72,13 +76,32 @@ final class LayerScan {
     return validUntil;
   }
 
-  Page page(Span span) {
+  boolean usesCache() {
+    return usesCache;
+  }
+
+  /** Makes the scan safe on a worker thread. */
+  void bypassCache() {
+    usesCache = false;
+  }
+
+  /** One page for each span, cut at the position where the shard ends. */
+  List<Page> pages(List<Span> spans, long end) {
+    List<Page> pages = new ArrayList<>(spans.size());
+    for (Span span : spans) {
+      Span held = Spans.before(span, request.getLayer(), end);
+      Page page = page(held);
+      boolean cut = page.getResume().isEmpty() && !held.equals(span);
+      pages.add(cut ? page.toBuilder().setResume(held.getTo()).build() : page);
+    }
+    return pages;
+  }
+
+  private Page page(Span span) {
     if (isSpent()) {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
-    // What forks inherit has a cache of its own, and is seldom the present state.
-    boolean present = !request.getPinned() && !request.getHistory();
-    List<Row> rows = present ? replica.cached(request.getLayer(), span, stamp) : null;
+    List<Row> rows = usesCache ? replica.cached(request.getLayer(), span, stamp) : null;
     if (rows == null) {
       return readStore(span);
     }
@@ -167,8 +190,10 @@ final class LayerScan {
       version.setValue(value);
       bytes += value.size();
       if (request.getContent() && Keys.part(key) == Part.CONTENT) {
-        byte[] stored = replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
-        byte[] content = Invariants.present(stored, "content");
+        byte[] content = replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
+        if (content == null) {
+          throw Failure.Kind.WRONG_REPLICA.because("the content was removed while it was read");
+        }
         version.setContent(UnsafeByteOperations.unsafeWrap(content));
         bytes += content.length;
       }

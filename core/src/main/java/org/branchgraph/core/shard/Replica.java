@@ -254,6 +254,7 @@ public final class Replica implements StateMachine {
 
   @Override
   public void restoring() {
+    restores++;
     follow(leadingNode);
     state.forget();
   }
@@ -306,6 +307,17 @@ public final class Replica implements StateMachine {
     return hasState()
         ? WRONG_SHARD.because("shard " + id + " has been split")
         : WRONG_REPLICA.because("this replica of shard " + id + " is catching up");
+  }
+
+  int restores() {
+    return restores;
+  }
+
+  /** Whatever was read since is void if a snapshot or a split has come between. */
+  void requireSameState(int restoresBefore, Shard before) {
+    if (restores != restoresBefore || shard().getTo() != before.getTo()) {
+      throw misdirected();
+    }
   }
 
   void requireLive(int layer) {

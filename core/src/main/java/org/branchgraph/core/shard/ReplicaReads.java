@@ -3,6 +3,7 @@ package org.branchgraph.core.shard;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.branchgraph.core.runtime.Deadline;
 /** Serves a replica's reads. It answers at a stamp only when nothing more can commit below it. */
 final class ReplicaReads {
   private static final long WAIT_MILLIS = 1000;
+  private static final int SPANS_PER_TURN = 16;
+  private static final long SLOW_TURN_NANOS = 100_000;
   private static final int RESERVED_ENTITIES_MAX = 64;
 
   private final Replica replica;
@@ -41,23 +44,44 @@ final class ReplicaReads {
     replica.load().noteRead();
 
     Shard shard = replica.shard();
-    LayerScan scan = new LayerScan(replica, request, stamp);
-    ReadReply.Builder reply = ReadReply.newBuilder().setStamp(stamp);
-    for (Span span : spans) {
-      Span held = Spans.before(span, layer, shard.getTo());
-      Page page = scan.page(held);
-      boolean cut = page.getResume().isEmpty() && !held.equals(span);
-      reply.addPages(cut ? page.toBuilder().setResume(held.getTo()).build() : page);
-    }
     // A mirror's stamps are another cluster's, of which the closed stamp says nothing.
     long known = request.getSettledAt() == 0 ? Math.max(settled, replica.state.safe(layer)) : stamp;
-    return reply
+    LayerScan scan = new LayerScan(replica, request, stamp);
+    List<Page> pages;
+    if (spans.size() <= SPANS_PER_TURN && spans.stream().allMatch(Spans::isWithinEntity)) {
+      pages = scan.pages(spans, shard.getTo());
+    } else {
+      int restores = replica.restores();
+      pages = readAtLength(scan, spans, shard.getTo());
+      replica.requireSameState(restores, shard);
+      requireReadable(layer, spans, stamp, request.getPinned());
+    }
+    return ReadReply.newBuilder()
+        .setStamp(stamp)
+        .addAllPages(pages)
         .setNewest(scan.newest())
         .setValidUntil(Math.max(stamp, Math.min(known, scan.validUntil())))
         .setWholeLayer(
             shard.getFrom() <= Keys.firstPosition(layer)
                 && shard.getTo() >= Keys.firstPosition(layer + 1))
         .build();
+  }
+
+  /** Keeps a long read from holding up the commits on the lane. */
+  private List<Page> readAtLength(LayerScan scan, List<Span> spans, long end) {
+    if (!scan.usesCache() || !spans.stream().allMatch(Spans::isWithinEntity)) {
+      scan.bypassCache();
+      return replica.lane.offload(() -> scan.pages(spans, end)).await();
+    }
+    List<Page> pages = new ArrayList<>(spans.size());
+    for (List<Span> some : Lists.partition(spans, SPANS_PER_TURN)) {
+      long began = replica.lane.nanos();
+      pages.addAll(scan.pages(some, end));
+      if (replica.lane.nanos() - began > SLOW_TURN_NANOS) {
+        replica.lane.sleep(0);
+      }
+    }
+    return pages;
   }
 
   void refresh(RefreshRequest request) {
