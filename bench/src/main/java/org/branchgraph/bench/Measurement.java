@@ -102,8 +102,9 @@ final class Measurement {
   }
 
   /**
-   * Saturates the cluster until it stops getting faster, and returns the rate reached. A search that
-   * began while the nodes were still compiling would never come back to the rates that failed then.
+   * Saturates the cluster until it stops getting faster, and returns the rate reached. A search
+   * that began while the nodes were still compiling would never come back to the rates that failed
+   * then.
    */
   private double warmUp(Traffic traffic, double trialSeconds) {
     var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());

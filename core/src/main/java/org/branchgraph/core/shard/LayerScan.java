@@ -190,7 +190,8 @@ final class LayerScan {
       version.setValue(value);
       bytes += value.size();
       if (request.getContent() && Keys.part(key) == Part.CONTENT) {
-        byte[] content = replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
+        byte[] content =
+            replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
         if (content == null) {
           throw Failure.Kind.WRONG_REPLICA.because("the content was removed while it was read");
         }
