@@ -60,6 +60,7 @@ public final class Exporter {
                 Stream.generate(() -> branch.transactionAt(stamp)).limit(READERS).toList(),
                 reader -> {
                   try (reader) {
+                    reader.snapshot();
                     for (List<String> ids; !(ids = next(batches)).isEmpty(); ) {
                       reader.forEach(ids, entities::write, links::write);
                       progress.add(ids.size());

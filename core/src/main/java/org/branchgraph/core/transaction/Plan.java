@@ -109,7 +109,7 @@ final class Plan {
     return switch (edit.getKindCase()) {
       case DELETE -> Spans.entity(edit.getDelete(), Part.HEADER, Part.IN);
       case ADD -> Spans.entity(edit.getAdd().getId(), Part.HEADER, Part.CONTENT);
-      case PUT -> Spans.entity(edit.getPut().getId(), Part.HEADER, Part.CONTENT);
+      case PUT -> Spans.entity(edit.getPut().getId(), Part.HEADER, Part.CONDEMNED);
       case CREATE, SET, SET_CONTENT, LINK, UNLINK, KIND_NOT_SET -> null;
     };
   }
@@ -204,14 +204,17 @@ final class Plan {
       create(wanted);
       return;
     }
-    if (!wanted.getType().isEmpty() && !wanted.getType().equals(entity.getType())) {
+    String type = wanted.getType().isEmpty() ? entity.getType() : wanted.getType();
+    // Even a put that changes nothing must leave a young record, or the sweep under way takes it.
+    boolean condemned = Keys.part(found.getVersionsList().getLast().getKey()) == Part.CONDEMNED;
+    if (condemned || !type.equals(entity.getType())) {
       Header header = Protos.parse(Header.parser(), found.getVersions(0).getValue());
-      write(Records.header(id, wanted.getType(), header.getPropsList()));
+      write(Records.header(id, type, header.getPropsList()));
     }
     set(id, Props.changes(entity.getPropsList(), wanted.getPropsList()));
     if (!wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
-      Version last = found.getVersionsList().getLast();
+      Version last = found.getVersions(found.getVersionsCount() - (condemned ? 2 : 1));
       if (!last.getKey().equals(content.getKey()) || !last.getValue().equals(content.getValue())) {
         write(content);
       }

@@ -63,6 +63,15 @@ class RevivalTest {
   }
 
   @Test
+  void putThatChangesNothingKeepsACondemnedEntity() {
+    Scene.play(
+        scene -> {
+          sweepChain(scene, () -> draw(scene.main, "b"));
+          assertThat(entities(scene.main)).containsExactly("b", "c", "hub");
+        });
+  }
+
+  @Test
   void deletingACondemnedEntityKeepsItsTargetsAndIsNotUndone() {
     Scene.play(
         scene -> {
