@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int DRAIN_SECONDS_MAX = 15;
-  private static final int CACHE_SHARE_OF_HEAP = 8;
+  private static final int CACHE_SHARE_OF_HEAP = 3;
 
   private final ServerSettings settings;
   private final Lanes lanes;

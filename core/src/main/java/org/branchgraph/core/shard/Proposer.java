@@ -28,8 +28,6 @@ final class Proposer {
   private static final long CEILING_LEAD_MIN = 100 * Stamps.MILLISECOND;
   private static final long FUTURE_MAX = 30 * Stamps.SECOND;
   private static final int ENTRIES_IN_FLIGHT_MAX = 2;
-  private static final int COMMANDS_PER_LINGER_MILLI = 8;
-  private static final int LINGER_MILLIS_MAX = 5;
   private static final int WAITING_COMMANDS_MAX = 20_000;
   private static final int WAITING_BYTES_MAX = 64 << 20;
 
@@ -38,6 +36,7 @@ final class Proposer {
   private final Lane lane;
   private final Clock wall;
   private final ReplicatedLog log;
+  private final Linger linger;
   private final int issuer;
   private final long term;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
@@ -48,7 +47,6 @@ final class Proposer {
   private boolean entryWanted;
   private boolean flushDue;
   private long lastEntryNanos;
-  private long lingerMillis;
   private boolean ended;
 
   /** At or above every stamp issued or promised, by this leader or an earlier one. */
@@ -56,7 +54,8 @@ final class Proposer {
 
   private long ceiling;
 
-  Proposer(Lane lane, Clock wall, ReplicatedLog log, Progress start, long term) {
+  Proposer(Lane lane, Clock wall, ReplicatedLog log, Linger linger, Progress start, long term) {
+    this.linger = linger;
     this.lane = lane;
     this.wall = wall;
     this.log = log;
@@ -157,7 +156,7 @@ final class Proposer {
       return;
     }
     flushDue = true;
-    long pause = lingerMillis - millisSinceEntry();
+    long pause = linger.millis() - millisSinceEntry();
     if (pause > 0) {
       lane.schedule(pause, this::flush);
     } else {
@@ -180,8 +179,6 @@ final class Proposer {
     entryWanted = false;
     flushDue = false;
     lastEntryNanos = lane.nanos();
-    lingerMillis =
-        Math.min(LINGER_MILLIS_MAX, entry.getCommandsCount() / COMMANDS_PER_LINGER_MILLI);
     log.propose(term, entry.toByteArray());
   }
 }

@@ -47,6 +47,7 @@ public final class Replica implements StateMachine {
   private final Clock clock;
   private final Replicas.Listener listener;
   private final LongSupplier cacheBytes;
+  private final Linger linger;
   private final Journal journal;
   private final Load load = new Load();
   private @Nullable ReplicatedLog log;
@@ -61,7 +62,8 @@ public final class Replica implements StateMachine {
       Store store,
       Clock clock,
       Replicas.Listener listener,
-      LongSupplier cacheBytes) {
+      LongSupplier cacheBytes, Linger linger) {
+    this.linger = linger;
     this.cacheBytes = cacheBytes;
     this.id = id;
     this.lane = lane;
@@ -219,6 +221,7 @@ public final class Replica implements StateMachine {
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
+    linger.noteApplied(entry);
     if (leading != null) {
       leading.heads.written(batch);
       leading.proposer.oldestApplied();
@@ -232,7 +235,7 @@ public final class Replica implements StateMachine {
     leader =
         new Leader(
             this,
-            new Proposer(lane, clock, log(), state.progress(), term),
+            new Proposer(lane, clock, log(), linger, state.progress(), term),
             new Heads(lane, store, shard(), cacheBytes));
   }
 

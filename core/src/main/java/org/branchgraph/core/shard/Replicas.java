@@ -26,6 +26,7 @@ public final class Replicas {
   private final Store store;
   private final Clock clock;
   private final long cacheBytes;
+  private final Linger linger;
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -36,6 +37,7 @@ public final class Replicas {
     this.store = store;
     this.clock = clock;
     this.listener = listener;
+    linger = new Linger(rpc.lane());
     serve();
     Recovery recovery = new Recovery(rpc.lane(), new Outcomes(router));
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
@@ -93,7 +95,7 @@ public final class Replicas {
   /** Loads whatever the store has of the shard, and starts its log. */
   public Replica open(int shard, Function<Replica, ReplicatedLog> opener) {
     Replica replica =
-        new Replica(shard, rpc.lane(), store, clock, listener, this::cacheBytesPerLeader);
+        new Replica(shard, rpc.lane(), store, clock, listener, this::cacheBytesPerLeader, linger);
     replica.start(opener);
     replicas.put(shard, replica);
     return replica;

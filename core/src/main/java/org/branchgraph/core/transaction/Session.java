@@ -30,6 +30,7 @@ public final class Session {
   private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(60);
   private static final long TRANSACTION_NANOS_MAX = TimeUnit.HOURS.toNanos(24);
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
+  private static final int BUSY_REQUESTS = 48;
   private static final int BATCH_BYTES = 1 << 20;
 
   private final Gateway gateway;
@@ -39,6 +40,7 @@ public final class Session {
   private final Long2ObjectMap<ClientTransaction> open = new Long2ObjectOpenHashMap<>();
   private Replies.Builder outgoing = Replies.newBuilder();
   private int outgoingBytes;
+  private int inFlight;
   private boolean flushDue;
   private long heardNanos;
   private boolean closed;
@@ -80,10 +82,12 @@ public final class Session {
   }
 
   private void start(Request request) {
+    inFlight++;
     gateway.admission.beginRequest();
     lane.spawn(() -> serve(request))
         .onDone(
             done -> {
+              inFlight--;
               gateway.admission.endRequest();
               Failure failure = done.failure();
               Reply.Builder reply =
@@ -173,7 +177,9 @@ public final class Session {
   void greet() {
     if (!flushDue) {
       flushDue = true;
-      lane.execute(
+      // A busy client gains more from fewer packets than it loses by the wait.
+      lane.schedule(
+          inFlight >= BUSY_REQUESTS ? 1 : 0,
           () -> {
             flushDue = false;
             flush();
