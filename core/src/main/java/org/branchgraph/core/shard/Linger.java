@@ -8,6 +8,7 @@ import org.branchgraph.core.runtime.Lane;
  * ones the processor is what is short, so the quiet shards pause too.
  */
 final class Linger {
+  private static final int COMMANDS_MIN = 20;
   private static final int COMMANDS_PER_MILLI = 8;
   private static final int MILLIS_MAX = 5;
   private static final long WINDOW_NANOS = 50_000_000;
@@ -30,7 +31,8 @@ final class Linger {
     long now = lane.nanos();
     if (now - windowBeganNanos >= WINDOW_NANOS) {
       // The size of the entry that the average command travelled in.
-      millis = commands == 0 ? 0 : Math.min(MILLIS_MAX, squares / commands / COMMANDS_PER_MILLI);
+      long typical = commands == 0 ? 0 : squares / commands;
+      millis = typical < COMMANDS_MIN ? 0 : Math.min(MILLIS_MAX, typical / COMMANDS_PER_MILLI);
       windowBeganNanos = now;
       commands = 0;
       squares = 0;
