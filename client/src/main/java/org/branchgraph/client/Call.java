@@ -15,6 +15,8 @@ abstract class Call {
   /** Whether to give up as soon as the node falls silent, because another could take over. */
   final boolean movable;
 
+  final long madeAt = System.nanoTime();
+
   /** Whether the node may have received the request. */
   boolean sent;
 

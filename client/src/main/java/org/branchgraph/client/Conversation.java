@@ -129,6 +129,11 @@ final class Conversation {
       boolean first = target == null;
       if (target == null) {
         target = attempts.next(route.hint).session();
+        if (target.isBacklogged()) {
+          // Another node would have to ask this one, so it is no way round.
+          throw new UnavailableException(
+              "the cluster is overloaded; keep fewer transactions under way, and try again");
+        }
         session = target;
         id = database.nextSequence();
         editsSent = 0;

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session extends ClientCall.Listener<Replies> {
   private static final int CALLS_MAX = 200_000;
+  private static final int BACKLOG_CALLS_MIN = 1024;
+  private static final long BACKLOG = MILLISECONDS.toNanos(300);
   private static final int BATCH_BYTES = 256 << 10;
   private static final long TICK = MILLISECONDS.toNanos(50);
   private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
@@ -54,6 +56,7 @@ final class Session extends ClientCall.Listener<Replies> {
   private volatile @Nullable BranchgraphException end;
   private volatile boolean greeted;
   private volatile boolean draining;
+  private volatile boolean backlogged;
   private volatile int unansweredTicks;
   private @Nullable Future<?> ticker;
   private boolean pinged = true; // The greeting is awaited like the answer to a ping.
@@ -87,6 +90,11 @@ final class Session extends ClientCall.Listener<Replies> {
 
   boolean isSilent() {
     return unansweredTicks >= SILENT_TICKS;
+  }
+
+  /** Whether calls are made faster than the node answers them, so that more would only queue. */
+  boolean isBacklogged() {
+    return backlogged && calls.get() >= BACKLOG_CALLS_MIN && unansweredTicks == 0;
   }
 
   void send(Call call) {
@@ -186,12 +194,17 @@ final class Session extends ClientCall.Listener<Replies> {
       greeted = true;
       flush();
     }
+    long shortestWait = Long.MAX_VALUE;
     for (Reply reply : replies.getRepliesList()) {
       Call call = awaited.remove(reply.getId());
       if (call != null) {
+        shortestWait = Math.min(shortestWait, heardAt - call.madeAt);
         calls.decrementAndGet();
         call.answered(reply);
       }
+    }
+    if (shortestWait != Long.MAX_VALUE) {
+      backlogged = shortestWait > BACKLOG;
     }
   }
 

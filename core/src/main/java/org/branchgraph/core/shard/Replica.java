@@ -62,7 +62,8 @@ public final class Replica implements StateMachine {
       Store store,
       Clock clock,
       Replicas.Listener listener,
-      LongSupplier cacheBytes, Linger linger) {
+      LongSupplier cacheBytes,
+      Linger linger) {
     this.linger = linger;
     this.cacheBytes = cacheBytes;
     this.id = id;
