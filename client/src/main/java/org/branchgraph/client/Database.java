@@ -169,7 +169,8 @@ public final class Database implements AutoCloseable {
   @Override
   public void close() {
     pools.forEach(Nodes::close);
-    loops.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
+    // Not at once: a channel that is still looking up its node's address will need its loop.
+    loops.shutdownGracefully(3, 10, TimeUnit.SECONDS);
   }
 
   Attempts newAttempts() {
