@@ -50,3 +50,21 @@ Taking the median of the wall clocks each time would let the cluster's time leap
 second node restarts with a wrong clock, and leap back when it is mended. A leap forward ages data; a
 leap back leaves snapshots hours behind the stamps in the logs. So a running cluster keeps its own
 time and only drifts, and leaps forward only as far as every clock of the panel agrees.
+
+## Measured
+
+Four real nodes and one client that commits in a loop, on a machine with a load average near 70. One
+run; no commit failed, the 11,855 acknowledged entities matched the final count, and `check` passed.
+
+| Event | Until healthy | Slowest commit |
+| --- | --- | --- |
+| Nothing | | 47 ms |
+| A split of an almost empty shard | 0.3 s | 36 ms |
+| A move of a leader's replica | 0.5 s | 32 ms |
+| SIGTERM and restart | | 405 ms |
+| `kill -9`, an empty folder, restart | 14 s, with the start of `up` | 1,188 ms |
+| `kill -9` for good | 66 s | 1,137 ms |
+
+In the simulation at 1,000 nodes with 3,000 branches, the median node sends and receives 4.4 frames a
+second when idle, and the catalog's leader 816 (146 kB). The
+cluster is healthy 0.43 simulated seconds after it starts, which counts round trips and not CPU.
