@@ -7,6 +7,7 @@ import static org.branchgraph.sim.collector.Scene.entities;
 import static org.branchgraph.sim.collector.Scene.present;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -169,6 +171,22 @@ class PruneTest {
           scene.world.sleep(6 * 60_000);
           assertThat(scene.cluster.node(0).gateway().catalog().view().rows(Table.BRANCHES, ""))
               .hasSize(1);
+        });
+  }
+
+  @Test
+  void journalIsKeptForTwoHoursAndNoLonger() {
+    Scene.play(
+        1,
+        SimSpec.of(1).withRetention(60_000),
+        scene -> {
+          draw(scene.main, "root>a");
+          long before = scene.stored(Column.META, key -> true);
+          IntStream.range(0, 100).forEach(i -> set(scene.main, i));
+          scene.world.sleep(Duration.ofMinutes(115).toMillis());
+          assertThat(scene.stored(Column.META, key -> true)).isGreaterThan(before + 99);
+          scene.world.sleep(Duration.ofMinutes(10).toMillis());
+          assertThat(scene.stored(Column.META, key -> true)).isLessThan(before + 10);
         });
   }
 

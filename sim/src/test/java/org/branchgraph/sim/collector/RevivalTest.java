@@ -72,6 +72,30 @@ class RevivalTest {
   }
 
   @Test
+  void linkOrReadThatRacesTheDeletingCommitWinsOrLosesWholly() {
+    Scene.play(
+        40,
+        Scene.SPEC,
+        scene -> {
+          List<Promise<Boolean>> revived = new ArrayList<>();
+          sweepChain(scene, () -> revived.add(scene.world.lane().spawn(() -> reviveSoon(scene))));
+          List<String> left =
+              revived.getFirst().await() ? List.of("b", "c", "hub") : List.of("hub");
+          assertThat(entities(scene.main)).isEqualTo(left);
+        });
+  }
+
+  private static boolean reviveSoon(Scene scene) {
+    scene.world.sleep(scene.world.random().nextLong(12));
+    SimTransaction tx = scene.main.weak();
+    if (scene.world.chance(0.5)) {
+      return tx.get("b") != null;
+    }
+    tx.link("root", "to", "b");
+    return ClientError.codeOf(tx::commit) == null;
+  }
+
+  @Test
   void deletingACondemnedEntityKeepsItsTargetsAndIsNotUndone() {
     Scene.play(
         scene -> {
