@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One pass: a mark, then a sweep of each branch that it has suspects for. */
 final class PassRun {
   private static final int ATTEMPTS = 4;
-  private static final int SWEEPS_AT_ONCE = 16;
+  private static final int SWEEPS_AT_ONCE = 48;
 
   /** How long a sweep waits for open transactions, until all of a pass's have waited so long. */
   private static final long FENCE_MILLIS = 1500;

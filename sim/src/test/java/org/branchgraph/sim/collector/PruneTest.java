@@ -6,15 +6,18 @@ import static org.branchgraph.sim.collector.Scene.draw;
 import static org.branchgraph.sim.collector.Scene.entities;
 import static org.branchgraph.sim.collector.Scene.present;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -25,6 +28,9 @@ import org.junit.jupiter.api.Test;
 
 /** Pruning frees every version that nobody can read, and no other. */
 class PruneTest {
+  private static final Predicate<byte[]> OF_SHARDS =
+      key -> Ints.fromByteArray(key) > 0 && Ints.fromByteArray(key) < Stamps.ISSUERS;
+
   @Test
   void replacedVersionsGoWithTheirContent() {
     Scene.play(
@@ -181,12 +187,12 @@ class PruneTest {
         SimSpec.of(1).withRetention(60_000),
         scene -> {
           draw(scene.main, "root>a");
-          long before = scene.stored(Column.META, key -> true);
+          long before = scene.stored(Column.META, OF_SHARDS);
           IntStream.range(0, 100).forEach(i -> set(scene.main, i));
           scene.world.sleep(Duration.ofMinutes(115).toMillis());
-          assertThat(scene.stored(Column.META, key -> true)).isGreaterThan(before + 99);
+          assertThat(scene.stored(Column.META, OF_SHARDS)).isGreaterThan(before + 99);
           scene.world.sleep(Duration.ofMinutes(10).toMillis());
-          assertThat(scene.stored(Column.META, key -> true)).isLessThan(before + 10);
+          assertThat(scene.stored(Column.META, OF_SHARDS)).isLessThan(before + 10);
         });
   }
 

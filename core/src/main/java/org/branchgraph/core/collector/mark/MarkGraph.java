@@ -20,6 +20,9 @@ final class MarkGraph {
   /** The index of homes, at its emptiest, and the stack. */
   private static final int INDEX_BYTES_PER_VERTEX = 36;
 
+  /** Nearly every step misses the cache, so many vertices are traced abreast. */
+  private static final int BATCH = 64;
+
   private static final int SUSPECTS_PAGE = 100_000;
 
   private final Lineage lineage;
@@ -32,11 +35,15 @@ final class MarkGraph {
   /** Vertices whose links are yet to be followed. */
   private final IntArrayList stack = new IntArrayList();
 
+  // Side by side, the vertices whose links are being followed.
+  private final int[] batch = new int[BATCH];
+  private final int[] nextLink = new int[BATCH];
+  private final int[] endLink = new int[BATCH];
+  private final long[] targets = new long[BATCH];
+
   private Bequests bequests;
   private SortedMap<Integer, Sightings.Builder> outgoing = new TreeMap<>();
-  private int traced;
-  private int tracedLink;
-  private int tracedUntil;
+  private int batched;
 
   MarkGraph(Lineage lineage, int worker, int workers) {
     this.lineage = lineage;
@@ -115,8 +122,7 @@ final class MarkGraph {
 
   /**
    * Replaces the targets of these vertices that lie in this share by their homes; call it for all,
-   * on any threads, before tracing. Looked up here, they overlap their cache misses. A trace down a
-   * river would wait for each in turn.
+   * on any threads, before tracing. Unlike the trace, this runs in parallel.
    */
   Done resolve(int from, int until) {
     for (int vertex = from; vertex < until; vertex++) {
@@ -142,13 +148,13 @@ final class MarkGraph {
     }
   }
 
-  private void follow(long target) {
+  private void follow(int vertex, long target) {
     if (isMine(target)) {
       mark((int) target);
     } else {
       outgoing
           .computeIfAbsent(Fingerprints.worker(target, workers), unused -> Sightings.newBuilder())
-          .addLayers(vertices.layer(traced))
+          .addLayers(vertices.layer(vertex))
           .addEntities(target);
     }
   }
@@ -156,30 +162,56 @@ final class MarkGraph {
   private void mark(int home) {
     if (home != NONE && !marked.get(home)) {
       marked.set(home);
-      for (int vertex = home; vertex != NONE; vertex = vertices.sibling(vertex)) {
-        stack.push(vertex);
-      }
+      stack.push(home);
     }
   }
 
   boolean isTraced() {
-    return stack.isEmpty() && tracedLink == tracedUntil;
+    return stack.isEmpty() && batched == 0;
   }
 
-  /** Takes up to that many steps, and returns what it reached of each other worker's share. */
+  /** Takes about that many steps, and returns what it reached of each other worker's share. */
   SortedMap<Integer, Sightings.Builder> trace(int steps) {
-    for (int step = 0; step < steps && !isTraced(); step++) {
-      if (tracedLink < tracedUntil) {
-        follow(vertices.target(tracedLink++));
-      } else {
-        traced = stack.popInt();
-        tracedLink = vertices.firstLink(traced);
-        tracedUntil = vertices.firstLink(traced + 1);
-      }
+    for (int step = 0; step < steps && !isTraced(); ) {
+      step += batched == 0 ? takeBatch() : followOneEach();
     }
     SortedMap<Integer, Sightings.Builder> reached = outgoing;
     outgoing = new TreeMap<>();
     return reached;
+  }
+
+  private int takeBatch() {
+    int taken = Math.min(BATCH, stack.size());
+    for (int i = 0; i < taken; i++) {
+      batch[i] = stack.popInt();
+      nextLink[i] = vertices.firstLink(batch[i]);
+      endLink[i] = vertices.firstLink(batch[i] + 1);
+    }
+    for (int i = 0; i < taken; i++) {
+      if (vertices.sibling(batch[i]) != NONE) {
+        stack.push(vertices.sibling(batch[i]));
+      }
+    }
+    batched = taken;
+    return taken;
+  }
+
+  /** Loads first and acts afterwards, so that the loads do not wait for one another. */
+  private int followOneEach() {
+    int open = 0;
+    for (int i = 0; i < batched; i++) {
+      if (nextLink[i] < endLink[i]) {
+        targets[open] = vertices.target(nextLink[i]);
+        batch[open] = batch[i];
+        endLink[open] = endLink[i];
+        nextLink[open++] = nextLink[i] + 1;
+      }
+    }
+    batched = open;
+    for (int i = 0; i < open; i++) {
+      follow(batch[i], targets[i]);
+    }
+    return open;
   }
 
   SuspectsPage suspects(int from) {
