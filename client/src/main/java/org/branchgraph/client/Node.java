@@ -102,6 +102,11 @@ final class Node {
         && now - shunnedUntil >= 0;
   }
 
+  boolean isBusy() {
+    Session current = session;
+    return current != null && current.isBusy();
+  }
+
   /** Whether it answers at all, healthy or not. */
   boolean isResponsive() {
     Session current = session;

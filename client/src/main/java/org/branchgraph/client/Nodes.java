@@ -50,7 +50,9 @@ final class Nodes {
     }
     Node usual = home;
     if (usual != avoid && usual.isHealthy()) {
-      return usual;
+      // A busy client spreads its work on a branch that no one node leads.
+      Node any = usual.isBusy() ? all.get(ThreadLocalRandom.current().nextInt(all.size())) : usual;
+      return any != avoid && any.isHealthy() ? any : usual;
     }
     Node other = find(node -> node != avoid && node.isHealthy());
     if (other != null) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session extends ClientCall.Listener<Replies> {
   private static final int CALLS_MAX = 200_000;
+  private static final int BUSY_CALLS = 8;
   private static final int BACKLOG_CALLS_MIN = 1024;
   private static final long BACKLOG = MILLISECONDS.toNanos(300);
   private static final int BATCH_BYTES = 256 << 10;
@@ -90,6 +91,10 @@ final class Session extends ClientCall.Listener<Replies> {
 
   boolean isSilent() {
     return unansweredTicks >= SILENT_TICKS;
+  }
+
+  boolean isBusy() {
+    return calls.get() >= BUSY_CALLS;
   }
 
   /** Whether calls are made faster than the node answers them, so that more would only queue. */
