@@ -24,6 +24,7 @@ import org.branchgraph.torture.check.Event.Level;
 
 /** Clients that read and write the cells at every level, while branches are forked and synced. */
 public final class Transactions implements AutoCloseable {
+  private static final String AUDITOR = "auditor";
   private static final String PARTNER = "partner";
   private static final int CLIENTS = 4;
   private static final int THREADS_PER_CLIENT = 4;
@@ -59,6 +60,7 @@ public final class Transactions implements AutoCloseable {
   public List<Runnable> loops() {
     List<Runnable> loops = new ArrayList<>();
     Config config = database.config().withTimeout(Recorder.TIMEOUT);
+    clients.put(AUDITOR, Database.connect(config));
     for (int i = 0; i < CLIENTS; i++) {
       String name = "client-" + i;
       clients.put(name, Database.connect(config));
@@ -197,11 +199,11 @@ public final class Transactions implements AutoCloseable {
   }
 
   private void readFinally(Branch branch) {
+    Database auditor = Objects.requireNonNull(clients.get(AUDITOR));
     Patience.get(
         () -> {
-          Transaction tx = branch.transaction(Isolation.STRONG);
-          if (new Attempt(recorder, "auditor", branch.name(), Level.STRONG, 0, tx)
-                  .run(this::readAll)
+          Transaction tx = auditor.branch(branch.info()).transaction(Isolation.STRONG);
+          if (new Attempt(recorder, AUDITOR, branch.name(), Level.STRONG, 0, tx).run(this::readAll)
               == 0) {
             throw new UnavailableException("the last read of " + branch + " was refused");
           }
