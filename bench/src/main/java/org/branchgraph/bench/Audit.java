@@ -125,9 +125,7 @@ final class Audit {
           return;
         }
       }
-      if (tally.covers(acknowledgedAt)) {
-        tally.raise(Tally.Max.LAG_NANOS, lag);
-      }
+      tally.raise(Tally.Max.LAG_NANOS, acknowledgedAt, lag);
       Tasks.sleep(LAG_POLL);
     }
   }

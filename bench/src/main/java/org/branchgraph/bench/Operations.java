@@ -205,9 +205,7 @@ final class Operations {
     }
     long now = System.nanoTime();
     long gap = scenario.committed(due, now);
-    if (tally.covers(due)) {
-      tally.raise(Tally.Max.COMMIT_GAP_NANOS, Math.min(gap, now - tally.from()));
-    }
+    tally.raise(Tally.Max.COMMIT_GAP_NANOS, due, Math.min(gap, now - tally.from()));
     return true;
   }
 

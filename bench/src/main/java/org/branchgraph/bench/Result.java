@@ -64,6 +64,20 @@ public final class Result {
     put("weak_lag_ms_max", tally.get(Max.LAG_NANOS) / 1e6);
     put("longest_commit_gap_ms", tally.get(Max.COMMIT_GAP_NANOS) / 1e6);
     put("client_cpu_seconds", tally.get(Sum.CLIENT_CPU_NANOS) / 1e9);
+    put("timeline", tally.slices().stream().map(slice -> moment(slice, tally.from())).toList());
+  }
+
+  private static Map<String, Long> moment(Tally slice, long start) {
+    Map<String, Long> moment = new LinkedHashMap<>();
+    moment.put("second", Math.round((slice.from() - start) / 1e9));
+    moment.put("commits_per_second", Math.round(slice.perSecond(Sum.COMMITS)));
+    for (Kind kind : Tally.LIMITED) {
+      moment.put(Tally.nameOf(kind) + "_p99_ms", Math.round(slice.millis(kind, 99)));
+    }
+    moment.put("errors", slice.get(Sum.REFUSED));
+    moment.put("weak_lag_ms_max", Math.round(slice.get(Max.LAG_NANOS) / 1e6));
+    moment.put("longest_commit_gap_ms", Math.round(slice.get(Max.COMMIT_GAP_NANOS) / 1e6));
+    return moment;
   }
 
   void putSpending(Spending spending, long commits) {

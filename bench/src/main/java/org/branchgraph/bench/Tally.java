@@ -10,9 +10,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** What happened in one period. May be shared between threads, and merged across processes. */
 final class Tally {
@@ -22,6 +25,8 @@ final class Tally {
   private static final long LAG_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final double REFUSED_SHARE_LIMIT = 1e-4;
   private static final long LATENCY_MAX_MICROS = TimeUnit.HOURS.toMicros(1);
+  private static final long SLICE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int SLICES_MAX = 120;
   private static final int DIGITS = 2;
 
   enum Kind {
@@ -56,15 +61,50 @@ final class Tally {
   private final AtomicLongArray slow = new AtomicLongArray(Kind.values().length);
   private final LongAdder[] sums = new LongAdder[Sum.values().length];
   private final LongAccumulator[] maxima = new LongAccumulator[Max.values().length];
+  private final List<Tally> slices;
   private volatile String refusal = "";
 
   /** The period runs between two readings of {@link System#nanoTime}. */
   Tally(long from, long to) {
+    this(from, to, sliceUp(from, to));
+  }
+
+  private Tally(long from, long to, List<Tally> slices) {
+    this.slices = slices;
     this.from = from;
     this.to = to;
     Arrays.setAll(micros, i -> new AtomicHistogram(LATENCY_MAX_MICROS, DIGITS));
     Arrays.setAll(sums, i -> new LongAdder());
     Arrays.setAll(maxima, i -> new LongAccumulator(Math::max, 0));
+  }
+
+  private static List<Tally> sliceUp(long from, long to) {
+    long width = Math.max(SLICE_NANOS, Math.ceilDiv(to - from, SLICES_MAX));
+    return LongStream.iterate(from, start -> start < to, start -> start + width)
+        .mapToObj(start -> new Tally(start, Math.min(to, start + width), List.of()))
+        .toList();
+  }
+
+  /** The same period in short pieces, which show what a fault did and when. */
+  List<Tally> slices() {
+    return slices;
+  }
+
+  private @Nullable Tally sliceAt(long nanos) {
+    return slices.isEmpty() || !covers(nanos)
+        ? null
+        : slices.get((int) ((nanos - from) / (slices.getFirst().to - from)));
+  }
+
+  /** Applies to this period and to its slice at that time, if it covers that time. */
+  private void at(long nanos, Consumer<Tally> count) {
+    if (covers(nanos)) {
+      count.accept(this);
+      Tally slice = sliceAt(nanos);
+      if (slice != null) {
+        count.accept(slice);
+      }
+    }
   }
 
   long from() {
@@ -85,15 +125,18 @@ final class Tally {
 
   /** Latency belongs to the period in which the work was due, throughput to that of its end. */
   void answered(Kind kind, long due, long now) {
-    if (covers(due)) {
-      time(kind, now - due);
-      add(Sum.ANSWERED, 1);
-      if (now - due > LATENCY_LIMIT_NANOS) {
-        slow.incrementAndGet(kind.ordinal());
-      }
+    at(due, tally -> tally.countAnswer(kind, now - due));
+    if (kind != Kind.FORK) {
+      Sum sum = kind == Kind.WEAK_EDIT || kind == Kind.STRONG ? Sum.COMMITS : Sum.READS;
+      at(now, tally -> tally.add(sum, 1));
     }
-    if (covers(now) && kind != Kind.FORK) {
-      add(kind == Kind.WEAK_EDIT || kind == Kind.STRONG ? Sum.COMMITS : Sum.READS, 1);
+  }
+
+  private void countAnswer(Kind kind, long nanos) {
+    time(kind, nanos);
+    add(Sum.ANSWERED, 1);
+    if (nanos > LATENCY_LIMIT_NANOS) {
+      slow.incrementAndGet(kind.ordinal());
     }
   }
 
@@ -103,7 +146,7 @@ final class Tally {
 
   void refused(long due, String reason) {
     if (covers(due)) {
-      add(Sum.REFUSED, 1);
+      at(due, tally -> tally.add(Sum.REFUSED, 1));
       refusal = reason;
     }
   }
@@ -112,8 +155,9 @@ final class Tally {
     sums[sum.ordinal()].add(amount);
   }
 
-  void raise(Max max, long value) {
-    maxima[max.ordinal()].accumulate(value);
+  /** Counts only if the period covers the time. */
+  void raise(Max max, long nanos, long value) {
+    at(nanos, tally -> tally.maxima[max.ordinal()].accumulate(value));
   }
 
   long get(Sum sum) {
@@ -173,7 +217,9 @@ final class Tally {
   Tally merged(Team team) {
     var all = new Tally(from, to);
     all.refusal = refusal;
-    team.gather("tally", encode()).forEach(all::addEncoded);
+    for (ByteString encoded : team.gather("tally", encode())) {
+      all.addEncoded(ByteBuffer.wrap(encoded.toByteArray()));
+    }
     return all;
   }
 
@@ -186,16 +232,18 @@ final class Tally {
       buffer.putLong(slow.get(kind));
       micros[kind].encodeIntoByteBuffer(buffer);
     }
-    return ByteString.copyFrom(buffer.flip());
+    return slices.stream()
+        .map(Tally::encode)
+        .reduce(ByteString.copyFrom(buffer.flip()), ByteString::concat);
   }
 
-  private void addEncoded(ByteString encoded) {
-    ByteBuffer buffer = ByteBuffer.wrap(encoded.toByteArray());
+  private void addEncoded(ByteBuffer buffer) {
     Arrays.stream(sums).forEach(sum -> sum.add(buffer.getLong()));
     Arrays.stream(maxima).forEach(max -> max.accumulate(buffer.getLong()));
     for (int kind = 0; kind < micros.length; kind++) {
       slow.addAndGet(kind, buffer.getLong());
       micros[kind].add(Histogram.decodeFromByteBuffer(buffer, 0));
     }
+    slices.forEach(slice -> slice.addEncoded(buffer));
   }
 }

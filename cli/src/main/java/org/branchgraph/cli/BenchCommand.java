@@ -170,7 +170,7 @@ final class BenchCommand implements Callable<Integer> {
         (name, value) -> {
           if (value instanceof Map<?, ?> group && indent.isEmpty()) {
             text.append(name).append('\n').append(asText(group, "  "));
-          } else {
+          } else if (!name.equals("timeline")) {
             text.append("%-28s %s%n".formatted(indent + name, value));
           }
         });
