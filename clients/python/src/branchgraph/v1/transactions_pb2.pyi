@@ -7,20 +7,22 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "own_last", "retries", "strong"]
+    __slots__ = ["after", "at", "branch", "own_last", "retries", "stretches", "strong"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
+    STRETCHES_FIELD_NUMBER: _ClassVar[int]
     STRONG_FIELD_NUMBER: _ClassVar[int]
     after: int
     at: int
     branch: int
     own_last: int
     retries: int
+    stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id"]
@@ -131,7 +133,7 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot"]
+    __slots__ = ["better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot", "stretches"]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
@@ -140,6 +142,7 @@ class Reply(_message.Message):
     LINKS_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    STRETCHES_FIELD_NUMBER: _ClassVar[int]
     better_node: str
     committed: Committed
     entities: Entities
@@ -148,7 +151,8 @@ class Reply(_message.Message):
     links: LinkPage
     problem: _graph_pb2.Problem
     snapshot: int
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
+    stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ["begin", "commit", "edits", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]
@@ -223,6 +227,13 @@ class SetProps(_message.Message):
     id: str
     props: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Prop]
     def __init__(self, id: _Optional[str] = ..., props: _Optional[_Iterable[_Union[_graph_pb2.Prop, _Mapping]]] = ...) -> None: ...
+
+class Stretch(_message.Message):
+    __slots__ = ["node"]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    def __init__(self, node: _Optional[str] = ..., **kwargs) -> None: ...
 
 class Traverse(_message.Message):
     __slots__ = ["cursor", "incoming", "limit", "max_depth", "start", "type"]

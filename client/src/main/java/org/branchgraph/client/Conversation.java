@@ -128,7 +128,7 @@ final class Conversation {
       Session target = session;
       boolean first = target == null;
       if (target == null) {
-        target = attempts.next(route.hint).session();
+        target = attempts.next(route.nodeFor(firstEntity())).session();
         if (target.isBacklogged()) {
           // Another node would have to ask this one, so it is no way round.
           throw new UnavailableException(
@@ -146,13 +146,25 @@ final class Conversation {
       var request = last ? operation.clearBegin().clearEdits() : Request.newBuilder();
       request.setTransaction(id).addAllEdits(edits.subList(from, editsSent));
       if (first) {
-        request.setBegin(begin.setOwnLast(route.ownLast()));
+        request.setBegin(begin.setOwnLast(route.ownLast()).setStretches(route.wantsStretches()));
       }
       if (request.hasCommit()) {
         database.nameCommit(request.getCommitBuilder().getIdBuilder());
       }
       boolean whole = first && last && edits.size() < 1000;
       target.send(new Piece(target.node(), request, deadline(request, whole), last));
+    }
+
+    private String firstEntity() {
+      if (anchor != null) {
+        return anchor;
+      }
+      return switch (operation.getOperationCase()) {
+        case GET -> operation.getGet().getIdsCount() > 0 ? operation.getGet().getIds(0) : "";
+        case LINKS -> operation.getLinks().getId();
+        case TRAVERSE -> operation.getTraverse().getStart();
+        default -> "";
+      };
     }
 
     /** A commit keeps time back for resolving, and a small first try for another node. */
@@ -226,9 +238,7 @@ final class Conversation {
 
       @Override
       void answered(Reply reply) {
-        if (!reply.getBetterNode().isEmpty()) {
-          route.hint = reply.getBetterNode();
-        }
+        route.learn(reply);
         if (reply.hasProblem()) {
           ended();
           BranchgraphException error = BranchgraphException.of(reply.getProblem());

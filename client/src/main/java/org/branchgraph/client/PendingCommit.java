@@ -33,7 +33,7 @@ final class PendingCommit {
   private void ask(Attempts attempts, CompletableFuture<Long> stamp) {
     Node node;
     try {
-      node = attempts.next(route.hint);
+      node = attempts.next(route.nodeFor(question.getAnchor()));
     } catch (BranchgraphException closed) {
       stamp.completeExceptionally(unknown(closed));
       return;

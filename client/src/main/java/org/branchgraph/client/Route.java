@@ -1,20 +1,78 @@
 package org.branchgraph.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.api.IdHash;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Stretch;
 
 /** What a client remembers about one branch, whichever {@link Branch} object it is used through. */
 final class Route {
+  /** A client that does less is better off with one connection than with one for each shard. */
+  private static final int BEGINS_PER_MAP = 64;
+
+  private static final long MAP_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The nodes that lead a branch's shards, by the first hash of each shard. */
+  private static final class Leaders {
+    final long[] from;
+    final String[] nodes;
+
+    Leaders(List<Stretch> stretches) {
+      from = stretches.stream().mapToLong(each -> Integer.toUnsignedLong(each.getFrom())).toArray();
+      nodes = stretches.stream().map(Stretch::getNode).toArray(String[]::new);
+    }
+
+    String of(String id) {
+      int found = Arrays.binarySearch(from, Integer.toUnsignedLong(IdHash.of(id.getBytes(UTF_8))));
+      return nodes[found >= 0 ? found : Math.max(0, -found - 2)];
+    }
+  }
+
   final int branch;
 
   /** The stamp of the client's newest commit here. */
   private final AtomicLong ownLast = new AtomicLong();
 
+  private final AtomicInteger begins = new AtomicInteger();
+  private volatile long mapDue = System.nanoTime();
+  private volatile Leaders leaders = new Leaders(List.of());
+
   /** The address of the node that serves the branch best, or empty. */
-  volatile String hint;
+  private volatile String hint;
 
   Route(int branch, String hint) {
     this.branch = branch;
     this.hint = hint;
+  }
+
+  /** The best node for a transaction that starts with this entity. Either may be empty. */
+  String nodeFor(String id) {
+    Leaders known = leaders;
+    return known.nodes.length == 0 || id.isEmpty() ? hint : known.of(id);
+  }
+
+  /** Counts a new transaction, and says whether it should ask for the branch's stretches. */
+  boolean wantsStretches() {
+    if (begins.incrementAndGet() % BEGINS_PER_MAP != 0 || System.nanoTime() - mapDue < 0) {
+      return false;
+    }
+    mapDue = System.nanoTime() + MAP_GAP_NANOS;
+    return true;
+  }
+
+  void learn(Reply reply) {
+    if (!reply.getBetterNode().isEmpty()) {
+      hint = reply.getBetterNode();
+    }
+    if (reply.getStretchesCount() > 0) {
+      leaders = new Leaders(reply.getStretchesList());
+    }
   }
 
   long ownLast() {

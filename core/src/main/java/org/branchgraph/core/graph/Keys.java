@@ -2,14 +2,13 @@ package org.branchgraph.core.graph;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.branchgraph.api.IdHash;
 import org.branchgraph.api.Link;
 
 /** Builds and takes apart record keys and the keys of stored versions. */
@@ -19,7 +18,6 @@ public final class Keys {
   public static final int STAMP_BYTES = 8;
 
   private static final int HASH_BYTES = 4;
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private Keys() {}
 
@@ -77,7 +75,7 @@ public final class Keys {
       rest[i] = texts[i].getBytes(UTF_8);
       size += 2 + rest[i].length;
     }
-    ByteBuffer key = ByteBuffer.allocate(size).putInt((int) HASHER.hashBytesToLong(idBytes));
+    ByteBuffer key = ByteBuffer.allocate(size).putInt(IdHash.of(idBytes));
     key.putShort((short) idBytes.length).put(idBytes).put(part.code());
     for (byte[] text : rest) {
       key.putShort((short) text.length).put(text);
@@ -135,7 +133,7 @@ public final class Keys {
 
   /** Of an id's bytes, the 64 bits whose low half is its {@link #hash}. */
   public static long wideHash(byte[] bytes, int offset, int length) {
-    return HASHER.hashBytesToLong(bytes, offset, length);
+    return IdHash.wide(bytes, offset, length);
   }
 
   public static long position(int layer, ByteString key) {

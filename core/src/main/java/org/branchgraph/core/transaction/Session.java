@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -14,6 +15,7 @@ import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.api.Resolve;
+import org.branchgraph.api.Stretch;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
@@ -113,6 +115,9 @@ public final class Session {
         open.remove(request.getTransaction(), transaction);
       }
     }
+    if (request.getBegin().getStretches()) {
+      reply.addAllStretches(stretches(request.getBegin().getBranch()));
+    }
     return request.hasBegin()
         ? reply.setBetterNode(betterNode(request.getBegin().getBranch()))
         : reply;
@@ -157,6 +162,26 @@ public final class Session {
     String address =
         leader == null || leader.equals(gateway.rpc().self()) ? null : map.clientAddress(leader);
     return address == null ? "" : address;
+  }
+
+  /**
+   * Names the preferred leaders: asking every shard who leads would cost more than a wrong guess.
+   */
+  private List<Stretch> stretches(int branch) {
+    CatalogView map = gateway.catalog().view();
+    List<Shard> shards = map.shardsOf(branch);
+    if (shards.size() == 1) {
+      return List.of();
+    }
+    return shards.stream()
+        .map(
+            shard ->
+                Stretch.newBuilder()
+                    .setFrom((int) Math.max(shard.getFrom(), Keys.firstPosition(branch)))
+                    .setNode(
+                        requireNonNullElse(map.clientAddress(shard.getMembers(0).getNode()), ""))
+                    .build())
+        .toList();
   }
 
   void checkLeases() {
