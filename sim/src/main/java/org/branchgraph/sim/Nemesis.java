@@ -117,7 +117,8 @@ public final class Nemesis {
       case DELAY -> forAWhile(this::delay, () -> network.setDelay(0, 0));
       case STALLS -> forAWhile(() -> stall(node, between(0.01, 0.2)), () -> stall(node, 0));
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
-      case CLOCK_JUMP -> jumpClock(cluster.node((int) (world.seed() % cluster.nodes().size())));
+      case CLOCK_JUMP ->
+          jumpClock(cluster.node(Math.floorMod(world.seed(), cluster.nodes().size())));
       case USURPER -> cluster.replication().usurp(anyGroup(), node.address());
       case LAGGARD -> lag(node);
       case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));

@@ -9,4 +9,11 @@ public interface Clock {
   default boolean isAgreed() {
     return true;
   }
+
+  default void requireAgreed() {
+    if (!isAgreed()) {
+      throw Failure.Kind.UNAVAILABLE.because(
+          "a node has just started, and does not know the time yet; try again");
+    }
+  }
 }

@@ -97,6 +97,8 @@ final class Proposer {
   }
 
   void requireRoom() {
+    // Stamped by a clock that stood still while the node was down, a commit would be born old.
+    wall.requireAgreed();
     if (open.getCommandsCount() >= WAITING_COMMANDS_MAX || openBytes >= WAITING_BYTES_MAX) {
       throw UNAVAILABLE.because("shard " + issuer + " is overloaded; try again later");
     }

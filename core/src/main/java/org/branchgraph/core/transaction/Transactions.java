@@ -99,8 +99,8 @@ public final class Transactions {
 
   /** A restart forgets the fences, but they all lie before it. */
   long floor() {
-    if (!floorKnown) {
-      floorKnown = gateway.clock().isAgreed();
+    if (!floorKnown && gateway.clock().isAgreed()) {
+      floorKnown = true;
       floor = Math.max(floor, gateway.clock().now());
     }
     return floor;

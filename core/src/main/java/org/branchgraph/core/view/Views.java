@@ -3,7 +3,6 @@ package org.branchgraph.core.view;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.List;
 import java.util.function.Function;
@@ -75,6 +74,7 @@ public final class Views {
       catalog.refresh(deadline);
       return published(branch(branch.getId(), deadline));
     }
+    clock.requireAgreed();
     return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
   }
 
@@ -116,8 +116,8 @@ public final class Views {
   }
 
   public void requirePast(long stamp) {
-    if (stamp > clock.now() + FUTURE_MAX && !clock.isAgreed()) {
-      throw UNAVAILABLE.because("this node has just started, and does not know the time yet");
+    if (stamp > clock.now() + FUTURE_MAX) {
+      clock.requireAgreed();
     }
     if (stamp <= 0 || stamp > clock.now() + FUTURE_MAX) {
       throw INVALID_ARGUMENT.because(

@@ -46,7 +46,9 @@ final class Branching implements Workload {
     List<String> wanted = List.of("fork-" + names++, "fork-" + names++);
     for (SimBranch fork :
         user.branch().forkMany(wanted.subList(0, user.world().random().nextInt(1, 3)), at)) {
-      user.history().forks.add(new History.Fork(fork, user.branch().id(), askedMillis));
+      user.history()
+          .forks
+          .add(new History.Fork(fork, user.branch().id(), askedMillis, user.world().millis()));
       alive.add(fork);
     }
   }

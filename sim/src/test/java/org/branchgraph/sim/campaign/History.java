@@ -25,7 +25,7 @@ final class History {
   static final long WEAK_LAG_MILLIS = 5000;
 
   /** A fork of the present is asked for at some time; one of the past needs no freshness. */
-  record Fork(SimBranch branch, int parent, long askedMillis) {
+  record Fork(SimBranch branch, int parent, long askedMillis, long answeredMillis) {
     long stamp() {
       return branch.info().getForkedAt();
     }
@@ -57,6 +57,7 @@ final class History {
     replay(main, 0, first);
     for (Fork fork : forks) {
       requireHolds(fork, fork.parent(), fork.stamp(), acknowledgedBefore(fork.askedMillis()));
+      requireNoLaterCommitIn(fork);
       replay(fork.branch().id(), fork.stamp(), stateAt(fork.parent(), fork.stamp()));
     }
     for (Recorded tx : transactions) {
@@ -69,6 +70,12 @@ final class History {
           "a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
       assertThat(seen.graph()).as("a mirror").isEqualTo(stateAt(seen.source(), seen.stamp()));
     }
+  }
+
+  private void requireNoLaterCommitIn(Fork fork) {
+    assertThat(commits.get(fork.parent()))
+        .as("commits that began after the fork at %d, and leak into it", fork.stamp())
+        .noneMatch(tx -> tx.beganMillis > fork.answeredMillis() && tx.stamp <= fork.stamp());
   }
 
   /** Before its fork point, a branch reads as it does there. */

@@ -68,7 +68,10 @@ final class Recorded implements Edits {
   }
 
   long number(String id, String prop) {
-    return read(Query.get(id)).orElseThrow(() -> new AssertionError(id + " is gone")).number(prop);
+    return read(Query.getMany(List.of(id), false))
+        .getFirst()
+        .orElseThrow(() -> new AssertionError(id + " is gone"))
+        .number(prop);
   }
 
   void commit() {

@@ -48,7 +48,7 @@ public record Dice(World world, List<String> ids) {
     String type = world.chance(0.5) ? null : world.pick(TYPES);
     return switch (world.random().nextInt(8)) {
       case 0, 1 -> Query.get(id());
-      case 2 -> Query.getMany(Stream.generate(this::id).limit(4).toList());
+      case 2 -> Query.getMany(Stream.generate(this::id).limit(4).toList(), world.chance(0.3));
       case 3, 4, 5 -> Query.links(id(), incoming, type, world.random().nextInt(4));
       case 6 ->
           Query.traverse(id(), incoming, type, world.pick(List.of(0, 1, 2, Integer.MAX_VALUE)));

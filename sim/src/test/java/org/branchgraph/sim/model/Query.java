@@ -32,12 +32,16 @@ public record Query<T>(String name, Function<SimTransaction, T> ask, Function<Gr
         graph -> Optional.ofNullable(graph.entities().get(id)));
   }
 
-  public static Query<List<Optional<Thing>>> getMany(List<String> ids) {
-    Get get = Get.newBuilder().addAllIds(ids).setContent(true).build();
+  public static Query<List<Optional<Thing>>> getMany(List<String> ids, boolean content) {
+    Get get = Get.newBuilder().addAllIds(ids).setContent(content).build();
     return new Query<>(
         "get " + ids,
         tx -> tx.get(get).stream().map(Query::thingIn).toList(),
-        graph -> ids.stream().map(id -> Optional.ofNullable(graph.entities().get(id))).toList());
+        graph ->
+            ids.stream()
+                .map(id -> Optional.ofNullable(graph.entities().get(id)))
+                .map(found -> found.map(thing -> content ? thing : thing.with(ByteString.EMPTY)))
+                .toList());
   }
 
   public static Query<SortedMap<Arc, Map<String, Object>>> links(

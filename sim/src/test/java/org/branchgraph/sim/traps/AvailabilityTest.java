@@ -7,6 +7,7 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -92,6 +93,35 @@ class AvailabilityTest {
   }
 
   @Test
+  void preparesSurviveAPowerCut() {
+    Stage.play(
+        stage -> {
+          Runnable announce = stage.drop(2, ShardCalls.DECIDE, stage.rightShard);
+          SimTransaction tx = stage.via(2).weak();
+          setBoth(stage, tx, 1);
+          tx.commit();
+          stage.world.sleep(20);
+          stage.cluster.nodes().forEach(node -> node.host().store().flush());
+          cutPower(stage);
+          announce.run();
+
+          assertThat(List.of(stage.level(stage.left), stage.level(stage.right))).containsOnly(1L);
+        });
+  }
+
+  @Test
+  void aSplitSurvivesAPowerCut() {
+    Stage.play(
+        stage -> {
+          stage.splitOff(stage.left);
+          stage.main.write(tx -> setBoth(stage, tx, 1));
+          cutPower(stage);
+
+          assertThat(List.of(stage.level(stage.left), stage.level(stage.right))).containsOnly(1L);
+        });
+  }
+
+  @Test
   void everyDiskCanBeLostInTurn() {
     Stage.play(
         stage -> {
@@ -118,6 +148,11 @@ class AvailabilityTest {
     stage.via((victim + 1) % 3).write(tx -> setBoth(stage, tx, tx.number(stage.left, "level") + 1));
 
     assertThat(stage.world.millis() - began).isLessThanOrEqualTo(2000);
+  }
+
+  private static void cutPower(Stage stage) {
+    stage.cluster.nodes().forEach(SimNode::crash);
+    stage.cluster.nodes().forEach(SimNode::start);
   }
 
   private static void setBoth(Stage stage, SimTransaction tx, long level) {

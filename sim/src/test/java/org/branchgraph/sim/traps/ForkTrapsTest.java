@@ -3,7 +3,10 @@ package org.branchgraph.sim.traps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.branchgraph.api.Found;
+import org.branchgraph.api.Get;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +65,26 @@ class ForkTrapsTest {
 
           assertThat(viaOldLeader.fork("fork").strong().number(stage.left, "level")).isEqualTo(1);
         });
+  }
+
+  @Test
+  void forksFromDifferentStampsShareNoStaleCacheEntry() {
+    Stage.play(
+        stage -> {
+          SimBranch viaOneNode = stage.via(2);
+          SimBranch early = viaOneNode.fork("early");
+          assertThat(levelWithoutContent(early, stage.left)).isEqualTo(0L);
+          viaOneNode.write(tx -> tx.set(stage.left, Map.of("level", 1)));
+
+          assertThat(levelWithoutContent(viaOneNode.fork("late"), stage.left)).isEqualTo(1L);
+          assertThat(levelWithoutContent(early, stage.left)).isEqualTo(0L);
+        });
+  }
+
+  /** Reads with content pass the cache by. */
+  private static Object levelWithoutContent(SimBranch branch, String id) {
+    Found found = branch.weak().get(Get.newBuilder().addIds(id).build()).getFirst();
+    return Props.toMap(found.getEntity().getPropsList()).get("level");
   }
 
   /** Sets the level to 1, in a commit that puts its shard's stamps seconds ahead of the others'. */
