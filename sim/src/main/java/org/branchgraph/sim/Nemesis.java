@@ -1,5 +1,6 @@
 package org.branchgraph.sim;
 
+import org.branchgraph.api.RetireRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
   private static final long FAULT_MILLIS_MAX = 7000;
-  private static final int SHARDS_MAX = 24;
+  private static final int NEW_NODES_MAX = 2;
+private static final int SHARDS_MAX = 24;
 
   /** What can happen. */
   public enum Fault {
@@ -40,9 +42,7 @@ public final class Nemesis {
     CLOCK_JUMP,
     USURPER,
     LAGGARD,
-    SPLIT,
-    MOVE
-  }
+    SPLIT, MOVE, NEW_NODE, RETIREMENT }
 
   /** A fault, and the time for which it lasted. */
   public record Episode(Fault fault, long fromMillis, long toMillis) {}
@@ -118,10 +118,12 @@ public final class Nemesis {
       case STALLS -> forAWhile(() -> stall(node, between(0.01, 0.2)), () -> stall(node, 0));
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
       case CLOCK_JUMP ->
-          jumpClock(cluster.node(Math.floorMod(world.seed(), cluster.nodes().size())));
+          jumpClock(cluster.node(Math.floorMod(world.seed(), cluster.spec().nodes())));
       case USURPER -> cluster.replication().usurp(anyGroup(), node.address());
       case LAGGARD -> lag(node);
-      case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
+      case NEW_NODE -> grow();
+case RETIREMENT -> forAWhile(() -> retire(node, false), () -> retire(node, true));
+case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
     }
     LOG.info("{} ends ({})", fault, node);
     episodes.add(new Episode(fault, began, world.millis()));
@@ -185,7 +187,7 @@ public final class Nemesis {
 
   /** Always on the same node: nothing can tell the time if most clocks are far off. */
   private void jumpClock(SimNode node) {
-    if (cluster.nodes().size() < 3) {
+    if (cluster.spec().nodes() < 3) {
       return;
     }
 
@@ -201,6 +203,17 @@ public final class Nemesis {
     int group = anyGroup();
     forAWhile(
         () -> cluster.replication().hold(group, node.address()), cluster.replication()::releaseAll);
+  }
+
+  private void grow() {
+    if (cluster.nodes().size() < cluster.spec().nodes() + NEW_NODES_MAX) {
+      cluster.addNode();
+    }
+  }
+
+  private void retire(SimNode node, boolean cancel) {
+    RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).setCancel(cancel).build();
+    ClientError.codeOf(() -> cluster.client().call(ClusterGrpc.getRetireNodeMethod(), request));
   }
 
   private int anyGroup() {

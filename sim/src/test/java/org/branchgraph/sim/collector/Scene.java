@@ -134,15 +134,7 @@ final class Scene {
   }
 
   Pass pass(boolean dryRun) {
-    RunPassRequest.Builder request =
-        RunPassRequest.newBuilder().setRequestId(world.random().nextLong()).setDryRun(dryRun);
-    while (true) {
-      Pass pass = client.call(CollectorGrpc.getRunPassMethod(), request.build());
-      if (pass.getPhase() == Pass.Phase.DONE) {
-        return pass;
-      }
-      request.setNode(pass.getNode());
-    }
+    return client.collect(dryRun);
   }
 
   Pass lastPass() {

@@ -128,11 +128,7 @@ final class Site {
   void age() {
     for (int pass = 0; pass < 3; pass++) {
       world.sleep(cluster.spec().rules().getRetentionMillis() + 1000);
-      RunPassRequest request =
-          RunPassRequest.newBuilder().setRequestId(world.random().nextLong()).build();
-      while (client.call(CollectorGrpc.getRunPassMethod(), request).getPhase() != Pass.Phase.DONE) {
-        world.sleep(100);
-      }
+      client.collect(false);
     }
   }
 }
