@@ -1,6 +1,5 @@
 package org.branchgraph.sim;
 
-import org.branchgraph.api.RetireRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.runtime.Done;
@@ -24,7 +24,7 @@ public final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
   private static final long FAULT_MILLIS_MAX = 7000;
   private static final int NEW_NODES_MAX = 2;
-private static final int SHARDS_MAX = 24;
+  private static final int SHARDS_MAX = 24;
 
   /** What can happen. */
   public enum Fault {
@@ -42,7 +42,11 @@ private static final int SHARDS_MAX = 24;
     CLOCK_JUMP,
     USURPER,
     LAGGARD,
-    SPLIT, MOVE, NEW_NODE, RETIREMENT }
+    SPLIT,
+    MOVE,
+    NEW_NODE,
+    RETIREMENT
+  }
 
   /** A fault, and the time for which it lasted. */
   public record Episode(Fault fault, long fromMillis, long toMillis) {}
@@ -122,8 +126,8 @@ private static final int SHARDS_MAX = 24;
       case USURPER -> cluster.replication().usurp(anyGroup(), node.address());
       case LAGGARD -> lag(node);
       case NEW_NODE -> grow();
-case RETIREMENT -> forAWhile(() -> retire(node, false), () -> retire(node, true));
-case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
+      case RETIREMENT -> forAWhile(() -> retire(node, false), () -> retire(node, true));
+      case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
     }
     LOG.info("{} ends ({})", fault, node);
     episodes.add(new Episode(fault, began, world.millis()));
@@ -212,7 +216,8 @@ case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
   }
 
   private void retire(SimNode node, boolean cancel) {
-    RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).setCancel(cancel).build();
+    RetireRequest request =
+        RetireRequest.newBuilder().setNode(node.name()).setCancel(cancel).build();
     ClientError.codeOf(() -> cluster.client().call(ClusterGrpc.getRetireNodeMethod(), request));
   }
 

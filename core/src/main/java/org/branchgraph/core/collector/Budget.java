@@ -1,5 +1,7 @@
 package org.branchgraph.core.collector;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Roster;
 
@@ -14,6 +16,9 @@ record Budget(long markBytes, long sweepRecords) {
   private static final int SWEEP_BYTES_PER_RECORD = 600;
 
   static Budget of(CatalogView catalog) {
+    if (catalog.version() == 0) {
+      throw UNAVAILABLE.because("this node has not joined its cluster yet");
+    }
     long ruled = Roster.rules(catalog).getCollectorBytes();
     long bytes = ruled > 0 ? ruled : Runtime.getRuntime().maxMemory() / 3;
     return new Budget(bytes, bytes / SWEEP_BYTES_PER_RECORD);

@@ -100,6 +100,7 @@ final class Coordinator {
   }
 
   private Pass run(RunPassRequest request) {
+    gateway.clock().requireAgreed();
     PassRun pass = requests.get(request.getRequestId());
     if (pass == null) {
       pass = enqueue(request.getDryRun());

@@ -37,7 +37,8 @@ final class Campaign {
   private static final int USERS = 5;
   private static final int PASSES_MAX = 4;
   private static final int COMMITS_IN_CALM_MIN = 10;
-  private static final Set<Fault> HARMLESS = Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
+  private static final Set<Fault> HARMLESS =
+      Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
   private static final Set<Fault> OF_THE_PARTNER =
       Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
   private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP);

@@ -15,7 +15,6 @@ import org.branchgraph.api.Entity;
 import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Pass;
-import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.sweep.Advice;

@@ -14,10 +14,13 @@ public final class Shapes {
     return SimSpec.of(nodes)
         .withLanes(1 + world.random().nextInt(3))
         .withShards(world.pick(List.of(1, 2, 3, 5)), 1 + world.random().nextInt(2))
-        .withRules(rules ->
- rules.setReplicas(replicas)
- // Low enough, sometimes, for repairs and splits to start by themselves within a run.
- .setAbsentAfterMillis(world.pick(List.of(3000L, 60_000L)))
- .setSplitLoad(world.pick(List.of(40, 2000, 2000))));
+        .withRules(
+            rules ->
+                rules
+                    .setReplicas(replicas)
+                    // Low enough, sometimes, for repairs and splits to start by themselves within a
+                    // run.
+                    .setAbsentAfterMillis(world.pick(List.of(3000L, 60_000L)))
+                    .setSplitLoad(world.pick(List.of(40, 2000, 2000))));
   }
 }
