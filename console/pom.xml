@@ -16,5 +16,9 @@
       <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java-util</artifactId>
+    </dependency>
   </dependencies>
 </project>

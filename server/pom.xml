@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-console</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-storage</artifactId>
     </dependency>
     <dependency>

@@ -33,7 +33,7 @@ final class StatusCommand implements Callable<Integer> {
     try (Database db = client.connect()) {
       ClusterStatus status =
           db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
-      output.result(ProtoJson.of(status), summary(status) + nodes(status) + shards(status));
+      output.result(ProtoJson.of(status), summary(status) + nodes(status) + shards(status) + console(status));
     }
     return 0;
   }
@@ -102,6 +102,14 @@ final class StatusCommand implements Callable<Integer> {
           orDash(shard.getChange()));
     }
     return section(table, shown.size(), status.getShardsCount(), "shards");
+  }
+
+  private static String console(ClusterStatus status) {
+    return status.getNodesList().stream()
+        .filter(node -> node.getState() == NodeStatus.State.UP)
+        .findFirst()
+        .map(node -> "\n" + ConsoleAddress.line(node.getAddress()))
+        .orElse("");
   }
 
   private <T> List<T> shortlist(List<T> rows, Predicate<T> needsAttention) {

@@ -115,7 +115,10 @@ final class UpCommand implements Callable<Integer> {
     TextTable table = new TextTable("NODE", "ADDRESS", "PID", "FOLDER");
     started.forEach(node -> table.row(node.name(), node.address(), node.pid(), node.dir()));
     String config = cluster.clientConfig().toString();
-    output.result(new Result(started, config), table + "Serving. Clients connect with " + config);
+    String console = ConsoleAddress.line(started.getFirst().address());
+    output.result(
+        new Result(started, config),
+        table + "Serving. Clients connect with " + config + "\n" + console);
     return 0;
   }
 

@@ -1,4 +1,4 @@
-/** The web console. */
+/** The web console: static pages, and a bridge that answers their read-only calls in JSON. */
 @NullMarked
 package org.branchgraph.console;
 

@@ -36,6 +36,11 @@ public record Address(String host, int port) {
     return HostAndPort.fromParts(host, port).toString();
   }
 
+  /** The console's URL. */
+  public String forBrowsers() {
+    return (isLoopback() ? "http://" : "https://") + HostAndPort.fromParts(host, port + 2) + "/";
+  }
+
   String forPeers() {
     return HostAndPort.fromParts(host, port + 1).toString();
   }

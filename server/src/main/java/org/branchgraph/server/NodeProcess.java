@@ -84,6 +84,7 @@ public final class NodeProcess {
     node = new Node(host, nodeSettings);
 
     Metrics metrics = metrics(folder);
+    node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
     TlsIdentity tls = address.isLoopback() ? null : Credentials.identity(settings.credentials());
     clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics);
     new WebServer(address.httpSocket(), tls, node.frontends().getFirst(), metrics, node::isReady);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.core.catalog.Catalog;
@@ -46,6 +47,7 @@ public final class Membership {
   private final Hosting hosting;
   private final Survey survey;
   private final Duties duties;
+  private Supplier<Timings> timings = Timings::getDefaultInstance;
   private volatile boolean joined;
   private volatile boolean draining;
 
@@ -98,6 +100,11 @@ public final class Membership {
     return group == CatalogMachine.GROUP
         ? catalogSite
         : Invariants.present(shardSites.get(exchange.endpointFor(group)), "a site on every lane");
+  }
+
+  /** Call it before {@link #join}. The source is asked on the control lane. */
+  public void reportTimings(Supplier<Timings> source) {
+    timings = source;
   }
 
   public Duties duties() {
@@ -162,6 +169,7 @@ public final class Membership {
             .setAddress(self.getAddress())
             .setDisk(self.getDisk())
             .setDraining(draining)
+            .setTimings(timings.get())
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
     List<Promise<List<ReplicaReport.Builder>>> sites =
         Stream.concat(Stream.of(catalogSite), shardSites.values().stream())

@@ -22,6 +22,7 @@ final class StatusReport {
 
   private final Census census;
   private final Map<String, NodeStatus.Builder> nodes = new LinkedHashMap<>();
+  private final Timings.Builder timings = Timings.newBuilder();
   private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
 
   private StatusReport(Census census) {
@@ -51,6 +52,8 @@ final class StatusReport {
         .setLagMillis(shards.stream().mapToLong(ShardStatus::getLagMillis).max().orElse(0))
         .setChanges(census.view.rows(Changes.TABLE, "").size())
         .setNow(now)
+        .setCommitLatency(Percentiles.of(timings.getCommitsList()))
+        .setReadLatency(Percentiles.of(timings.getReadsList()))
         .build();
   }
 
@@ -66,7 +69,10 @@ final class StatusReport {
             .setState(stateOf(row, report));
     if (report != null) {
       List<ReplicaReport> replicas = report.getReplicasList();
+      timings.mergeFrom(report.getTimings());
       node.setClockOffsetMillis(report.getClockOffsetMillis())
+          .setCommitLatency(Percentiles.of(report.getTimings().getCommitsList()))
+          .setReadLatency(Percentiles.of(report.getTimings().getReadsList()))
           .setBytes(replicas.stream().mapToLong(ReplicaReport::getBytes).sum())
           .setReadsPerSecond(replicas.stream().mapToDouble(ReplicaReport::getReadsPerSecond).sum());
     }

@@ -3,6 +3,7 @@ package org.branchgraph.core.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
@@ -11,6 +12,7 @@ import org.branchgraph.core.cluster.ClusterClock;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.collector.Collector;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
@@ -72,6 +74,11 @@ public final class Node {
       catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
+  }
+
+  /** Puts the latency that a front end measures into the status. Call it before {@link #start}. */
+  public void reportTimings(Supplier<Timings> source) {
+    membership.reportTimings(source);
   }
 
   /** Listens to the network, and founds, joins or resumes. Ends when the node {@link #isReady}. */

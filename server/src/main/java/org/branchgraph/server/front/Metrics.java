@@ -15,10 +15,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
+import org.branchgraph.core.cluster.Timings;
+import org.branchgraph.core.runtime.Lane;
 
 /** A node's figures for Prometheus. Thread-safe. */
 public final class Metrics {
@@ -53,6 +56,11 @@ public final class Metrics {
         .help(help)
         .callback(out -> out.call(value.getAsDouble()))
         .register(registry);
+  }
+
+  /** The latest request times. Ask for them on the given lane. */
+  public Supplier<Timings> recentTimings(Lane lane) {
+    return new RecentLatency(requestSeconds, lane);
   }
 
   byte[] scrape() throws IOException {

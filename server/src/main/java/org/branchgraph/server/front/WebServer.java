@@ -2,6 +2,7 @@ package org.branchgraph.server.front;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -9,17 +10,15 @@ import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import org.branchgraph.core.api.Caller;
+import org.branchgraph.console.Backend;
+import org.branchgraph.console.Console;
 import org.branchgraph.core.node.Frontend;
-import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.server.lane.Lanes;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /health} to anyone, and {@code /metrics} to readers. */
+/** Serves {@code /health} to anyone, and {@code /metrics} and the console to readers. */
 public final class WebServer implements AutoCloseable {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
@@ -29,7 +28,7 @@ public final class WebServer implements AutoCloseable {
     System.setProperty("sun.net.httpserver.maxReqTime", "30");
   }
 
-  private final Frontend frontend;
+  private final Backend backend;
   private final Metrics metrics;
   private final BooleanSupplier ready;
   private final HttpServer server;
@@ -42,13 +41,14 @@ public final class WebServer implements AutoCloseable {
       Metrics metrics,
       BooleanSupplier ready)
       throws IOException {
-    this.frontend = frontend;
+    this.backend = new LaneBackend(frontend);
     this.metrics = metrics;
     this.ready = ready;
     server = bind(address, identity);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/health", this::health);
     server.createContext("/metrics", this::metrics);
+    server.createContext("/", new Console(backend, WebServer::tokenIn));
     server.start();
   }
 
@@ -75,22 +75,18 @@ public final class WebServer implements AutoCloseable {
   }
 
   private void metrics(HttpExchange exchange) throws IOException {
-    String token = Bearer.token(exchange.getRequestHeaders().getFirst("Authorization"));
     try {
-      Lanes.submit(frontend.lane(), () -> requireReader(token)).join();
-    } catch (CompletionException e) {
-      boolean later = e.getCause() instanceof Failure failure && failure.isTransient();
+      backend.requireReader(tokenIn(exchange.getRequestHeaders()));
+    } catch (Failure failure) {
+      boolean later = failure.isTransient();
       respond(exchange, later ? 503 : 403, later ? "not serving" : "send a reader's bearer token");
       return;
     }
     respond(exchange, 200, Metrics.CONTENT_TYPE, metrics.scrape());
   }
 
-  private Caller requireReader(String token) {
-    Deadline deadline = frontend.lane().deadline(LaneCall.AUTHENTICATION_MILLIS);
-    Caller caller = frontend.authenticate(token, deadline);
-    caller.require(Caller.Role.READER);
-    return caller;
+  private static String tokenIn(Headers headers) {
+    return Bearer.token(headers.getFirst("Authorization"));
   }
 
   private static void respond(HttpExchange exchange, int status, String line) throws IOException {

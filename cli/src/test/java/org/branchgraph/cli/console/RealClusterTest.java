@@ -1,0 +1,108 @@
+package org.branchgraph.cli.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Map;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.Latency;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Poll;
+import org.branchgraph.local.Ports;
+import org.branchgraph.server.Address;
+import org.junit.jupiter.api.Test;
+
+/** The console in a browser, served by a real node. */
+class RealClusterTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)> & #?é";
+  private static final long BEYOND_DOUBLES = (1L << 53) + 1;
+
+  @Test
+  void showsWhatWasWrittenAsText() throws IOException {
+    ClusterSpec spec = ClusterSpec.defaults().withNodes(1).withReplicas(1);
+    try (Browser browser = new Browser();
+        LocalCluster cluster = LocalCluster.temporary(spec.withPort(Ports.freeFor(1)));
+        Database db = cluster.connect()) {
+      long stamp = write(db);
+      String url = Address.parse(cluster.node(0).address()).forBrowsers();
+      browser.signIn(url, "guess");
+      browser.click(".sign-in [role=alert]");
+      browser.signIn(url, db.config().token());
+      browser.awaitText("Healthy", "node-0", "2 branches");
+      assertThat(browser.errors()).allMatch(error -> error.contains("403"));
+
+      entities(browser, stamp);
+      diff(browser);
+      browser.visit("jobs");
+      browser.awaitText("Last collection", "No other cluster has synced");
+      assertThat(browser.errors()).isEmpty();
+
+      browser.visit("entity?branch=nowhere");
+      browser.awaitText("'nowhere'");
+      browser.click("#sign-out");
+      browser.awaitText("Sign in");
+      assertThat(Poll.until(Duration.ofMinutes(1), () -> timesCommits(db))).isTrue();
+    }
+  }
+
+  private static long write(Database db) {
+    Branch main = db.branch("main");
+    long stamp;
+    try (Transaction tx = main.transaction(Isolation.STRONG)) {
+      tx.create(MARKUP, MARKUP, Map.of(MARKUP, MARKUP, "flow", BEYOND_DOUBLES));
+      tx.create("sea", "Sea", Map.of());
+      tx.link("root", "has", MARKUP);
+      tx.link(MARKUP, MARKUP, "sea");
+      stamp = tx.commit();
+    }
+    try (Transaction tx = main.fork("trial").transaction(Isolation.STRONG)) {
+      tx.set(MARKUP, Map.of("flow", 2.5));
+      tx.link("sea", "feeds", MARKUP);
+      tx.commit();
+    }
+    return stamp;
+  }
+
+  private static void entities(Browser browser, long stamp) throws IOException {
+    browser.visit("entity");
+    browser.awaitText("Entities in main", MARKUP);
+    browser.visit("entity?at=" + stamp + "&id=" + URLEncoder.encode(MARKUP, UTF_8));
+    browser.awaitText('"' + MARKUP + '"', "" + BEYOND_DOUBLES, "" + stamp, "1 in, 1 out", "added");
+    assertThat(browser.count("main img")).isZero();
+    browser.screenshot("entity");
+    browser.click(".outgoing .neighbour");
+    browser.awaitText("Sea", "1 in, 0 out");
+    browser.visit("entity?id=absent");
+    browser.awaitText("There is no such entity in main");
+  }
+
+  private static void diff(Browser browser) throws IOException {
+    browser.visit("branches");
+    browser.awaitText("forked from main");
+    browser.click("a[href='#diff?to=trial']");
+    browser.awaitText("1 entity and 1 link differ", MARKUP, "" + BEYOND_DOUBLES, "2.5", "feeds");
+    assertThat(browser.count("main img")).isZero();
+    browser.screenshot("diff");
+  }
+
+  /** Only a sample of the commits is timed, so this may take a few. */
+  private static boolean timesCommits(Database db) {
+    try (Transaction tx = db.branch("main").transaction(Isolation.WEAK)) {
+      tx.add("sea", Map.of("tides", 1));
+      tx.commit();
+    }
+    Latency latency =
+        db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+            .getCommitLatency();
+    return latency.getSamples() > 0 && latency.getP99Millis() > 0;
+  }
+}
