@@ -33,7 +33,8 @@ final class StatusCommand implements Callable<Integer> {
     try (Database db = client.connect()) {
       ClusterStatus status =
           db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
-      output.result(ProtoJson.of(status), summary(status) + nodes(status) + shards(status) + console(status));
+      output.result(
+          ProtoJson.of(status), summary(status) + nodes(status) + shards(status) + console(status));
     }
     return 0;
   }

@@ -13,7 +13,8 @@ final class Assets {
   private static final Pattern PATH = Pattern.compile("(?:/[a-z]+){1,2}\\.([a-z]+)");
 
   private static final Map<String, String> TYPES =
-      Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
   private static final Response MISSING = Response.text(404, "no such page; the console is at /");
 

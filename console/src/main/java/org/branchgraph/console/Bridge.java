@@ -1,6 +1,7 @@
 package org.branchgraph.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -47,7 +48,7 @@ final class Bridge {
               CompareGrpc.getHistoryMethod(),
               CollectorGrpc.getGetCollectionMethod(),
               SyncTargetGrpc.getGetSyncProgressMethod()),
-          method -> MethodDescriptor.extractBareMethodName(method.getFullMethodName()));
+          method -> requireNonNull(method.getBareMethodName()));
 
   private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
@@ -131,6 +132,7 @@ final class Bridge {
   }
 
   private static Response json(int status, Message message) throws IOException {
-    return new Response(status, "application/json", ByteString.copyFromUtf8(PRINTER.print(message)));
+    return new Response(
+        status, "application/json", ByteString.copyFromUtf8(PRINTER.print(message)));
   }
 }

@@ -46,7 +46,8 @@ final class Browser implements AutoCloseable {
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox"); // Chromium refuses to run as root without it.
     }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(installed("chromedriver"));
+    var service =
+        new ChromeDriverService.Builder().usingDriverExecutable(installed("chromedriver"));
     driver = new ChromeDriver(service.usingPort(Ports.freeFor(1)).build(), options);
     driver.manage().timeouts().implicitlyWait(PATIENCE);
   }

@@ -32,7 +32,7 @@ class LargeClusterTest {
   }
 
   private static void nodesAndShards(Browser browser) throws IOException {
-    browser.awaitText("Partly unavailable", "1 down", "999 up", "1 no leader", "5 replica behind");
+    browser.awaitText("Partly unavailable", "1 down", "999 up", "1 leaderless", "5 degraded");
     assertThat(browser.count(".dots a")).isEqualTo(1000 + 2001);
     browser.screenshot("large-overview");
 

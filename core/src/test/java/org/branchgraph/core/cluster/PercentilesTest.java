@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class PercentilesTest {
   @Test
   void addsUpTheBucketsOfSeveralNodes() {
-    Latency latency = Percentiles.of(List.of(timing(5, 10, 20), timing(1, 2, 30), timing(1, 2, 50)));
+    Latency latency =
+        Percentiles.of(List.of(timing(5, 10, 20), timing(1, 2, 30), timing(1, 2, 50)));
     assertThat(latency.getSamples()).isEqualTo(100);
     assertThat(latency.getP50Millis()).isEqualTo(1.625);
     assertThat(latency.getP99Millis()).isEqualTo(9.75);

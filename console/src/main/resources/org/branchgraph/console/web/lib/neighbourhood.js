@@ -14,7 +14,7 @@ function box(style, x, y, label, target) {
     target && { href: target },
     svg('title', label),
     svg('rect', rect),
-    svg('text', { x, y }, clip(label, 20)),
+    svg('text', { x, y }, clip(label, 18)),
   );
 }
 
@@ -55,7 +55,7 @@ export function drawNeighbourhood(id, incoming, outgoing, hrefOf) {
         member.summary
           ? box('rest', x, y, member.summary)
           : [
-              svg('text.type', { x: inner - direction * 10, y: y - 9 }, clip(member.types, 14)),
+              svg('text.type', { x: inner - direction * 10, y: y > centreY ? y + 9 : y - 9 }, clip(member.types, 14)),
               box('neighbour', x, y, member.id, hrefOf(member.id)),
             ],
       );

@@ -19,8 +19,8 @@ export const shardName = (shard) => (shard.id === 0 ? 'catalog' : `shard ${shard
 export const judgeNode = (node) => ({ label: node.state.toLowerCase(), tone: NODE_TONES[node.state] });
 
 export function judgeShard(shard) {
-  if (!shard.leader) return { label: 'no leader', tone: 'bad' };
-  if (!shard.healthy) return { label: 'replica behind', tone: 'warn' };
+  if (!shard.leader) return { label: 'leaderless', tone: 'bad' };
+  if (!shard.healthy) return { label: 'degraded', tone: 'warn' };
   if (shard.lagMillis > LAG_WARNING_MILLIS) return { label: 'lagging', tone: 'warn' };
   return shard.change ? { label: 'changing', tone: 'busy' } : { label: 'healthy', tone: 'good' };
 }

@@ -54,7 +54,7 @@ const nodeMap = (status) =>
   ]);
 
 const shardMap = (status) =>
-  map('Shards', 'shards', status.shards, judgeShard, (shard) => [
+  map('Shards and catalog', 'shards', status.shards, judgeShard, (shard) => [
     shardName(shard),
     `leader ${orNone(shard.leader)}`,
     `${count(shard.commitsPerSecond)} commits/s`,
