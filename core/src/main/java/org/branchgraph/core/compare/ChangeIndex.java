@@ -19,6 +19,12 @@ sealed interface ChangeIndex {
   int RECORDS_MAX = 200_000;
   int HASHES_MAX = 2_000_000;
 
+  /** With more changed entities, finding their records first would only double the work. */
+  int ENTITIES_MAX = 20_000;
+
+  /** Scanning this much of the store costs as much as one seek. */
+  long BYTES_SCANNED_PER_SEEK = 512;
+
   /** In key order, at most so many spans that hold the first changes in the span and interval. */
   List<Span> spans(Span span, long since, long until, int limit);
 
@@ -32,9 +38,13 @@ sealed interface ChangeIndex {
    */
   static ChangeIndex build(
       Store store, int layer, Span held, long since, long @Nullable [] hashes) {
-    ChangeIndex coarse =
-        hashes == null || hashes.length > HASHES_MAX ? new Everything() : new Entities(hashes);
-    if (hashes != null && hashes.length > RECORDS_MAX) {
+    boolean sparse =
+        hashes != null
+            && hashes.length <= HASHES_MAX
+            && hashes.length * BYTES_SCANNED_PER_SEEK
+                < store.approximateBytes(Spans.stored(layer, held));
+    ChangeIndex coarse = hashes != null && sparse ? new Entities(hashes) : new Everything();
+    if (hashes != null && hashes.length > ENTITIES_MAX) {
       return coarse;
     }
     List<Stamped> found = new ArrayList<>();

@@ -3,11 +3,9 @@ package org.branchgraph.core.compare;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.SequencedMap;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
@@ -15,7 +13,6 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReadRequest;
@@ -23,6 +20,7 @@ import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shard's side of {@link Delta}. A small layer is simply scanned. For a large one, the leader
@@ -35,23 +33,35 @@ public final class ChangeService {
 
   private static final long SMALL_LAYER_BYTES = 256 << 10;
   private static final long KEPT_BYTES_MAX = 64 << 20;
+  private static final long ENTRY_BYTES = 32 << 10;
   private static final long KEPT_MILLIS = 30_000;
   private static final int SPANS_MAX = 1000;
 
   /** Well within a caller's patience for one try. */
   private static final long BUILD_WAIT_MILLIS = 250;
 
-  private record Place(int shard, int layer) {}
+  /** Covers the versions above {@code since} that the store had once {@code settled} was closed. */
+  private record Kept(int shard, int layer, long since, long settled, Promise<ChangeIndex> index) {
+    boolean serves(ReadRequest read) {
+      // A coarse index would make a narrower interval cost as much as its own.
+      return index.failure() == null
+          && settled >= ChangeService.settled(read)
+          && (since == read.getSince()
+              || (since < read.getSince() && built() instanceof ChangeIndex.Versions));
+    }
 
-  /** Holds the versions above {@code since} that the store had once {@code settled} was closed. */
-  private record Kept(long since, long settled, Promise<ChangeIndex> index) {}
+    @Nullable ChangeIndex built() {
+      return index.isDone() && index.failure() == null ? index.await() : null;
+    }
+  }
 
   private final Rpc rpc;
   private final Lane lane;
   private final Store store;
   private final Replicas replicas;
-  private final Map<Place, Kept> kept = new LinkedHashMap<>();
-  private final Set<Place> usedLately = new HashSet<>();
+
+  /** The least recently used first, each with whether it has been used in this period. */
+  private final SequencedMap<Kept, Boolean> kept = new LinkedHashMap<>();
 
   private ChangeService(Rpc rpc, Store store, Replicas replicas) {
     this.rpc = rpc;
@@ -76,12 +86,11 @@ public final class ChangeService {
         <= SMALL_LAYER_BYTES) {
       return read(shard, read, List.of(span));
     }
-    Promise<ChangeIndex> index = index(replica, request);
-    lane.spawn(() -> index.await(lane.deadline(BUILD_WAIT_MILLIS), "an index")).settle();
-    if (!index.isDone()) {
+    ChangeIndex index = index(replica, request);
+    if (index == null) {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
-    List<Span> spans = index.await().spans(held, read.getSince(), read.getStamp(), SPANS_MAX + 1);
+    List<Span> spans = index.spans(held, read.getSince(), read.getStamp(), SPANS_MAX + 1);
     ByteString resume = held.equals(span) ? ByteString.EMPTY : held.getTo();
     if (spans.size() > SPANS_MAX) {
       resume = spans.removeLast().getFrom();
@@ -105,35 +114,39 @@ public final class ChangeService {
     return joined.build();
   }
 
-  private Promise<ChangeIndex> index(Replica replica, ChangesRequest request) {
+  /** A layer has one build under way at a time, since that may well serve the others too. */
+  private @Nullable ChangeIndex index(Replica replica, ChangesRequest request) {
     ReadRequest read = request.getRead();
-    Place place = new Place(replica.id(), read.getLayer());
-    long since = read.getSince();
-    Kept known = kept.get(place);
-    if (known != null && known.index().failure() == null) {
-      if (known.since() <= since && settled(read) <= known.settled()) {
-        usedLately.add(place);
-        return known.index();
-      } else if (!known.index().isDone()) {
-        // One build at a time. The caller asks again.
-        return new Promise<>();
-      }
-      // Now and then cover the other caller's needs too, or two could displace each other for ever.
-      since = lane.random().nextBoolean() ? Math.min(since, known.since()) : since;
+    List<Kept> known =
+        kept.keySet().stream()
+            .filter(each -> each.shard() == replica.id() && each.layer() == read.getLayer())
+            .toList();
+    Kept best =
+        known.stream()
+            .filter(each -> each.serves(read))
+            .findFirst()
+            .or(() -> known.stream().filter(each -> !each.index().isDone()).findFirst())
+            .orElseGet(() -> begin(replica, request));
+    kept.putLast(best, true);
+    lane.spawn(() -> best.index().await(lane.deadline(BUILD_WAIT_MILLIS), "an index")).settle();
+    if (best.index().failure() != null) {
+      throw best.index().failure();
     }
-    long settled = Math.max(settled(read), replica.status(read.getLayer()).getSafe());
-    Kept next = new Kept(since, settled, new Promise<>());
-    boolean journaled = since >= request.getJournaledSince();
-    Promise<ChangeIndex> index = next.index();
-    kept.remove(place);
-    kept.put(place, next);
-    usedLately.add(place);
-    index.follow(lane.spawn(() -> build(replica, read.getLayer(), next, journaled)));
-    index.onDone(unused -> forgetOldest());
-    return index;
+    return best.serves(read) ? best.built() : null;
   }
 
-  private ChangeIndex build(Replica replica, int layer, Kept wanted, boolean journaled) {
+  private Kept begin(Replica replica, ChangesRequest request) {
+    ReadRequest read = request.getRead();
+    long settled = Math.max(settled(read), replica.status(read.getLayer()).getSafe());
+    Kept next = new Kept(replica.id(), read.getLayer(), read.getSince(), settled, new Promise<>());
+    boolean journaled = read.getSince() >= request.getJournaledSince();
+    next.index().follow(lane.spawn(() -> build(replica, next, journaled)));
+    next.index().onDone(unused -> forgetOldest());
+    return next;
+  }
+
+  private ChangeIndex build(Replica replica, Kept wanted, boolean journaled) {
+    int layer = wanted.layer();
     long since = wanted.since();
     Span held = heldPart(replica, layer);
     long term = replica.status(layer).getTerm();
@@ -150,18 +163,18 @@ public final class ChangeService {
 
   private void forgetOldest() {
     long bytes = 0;
-    for (Place place : List.copyOf(kept.keySet()).reversed()) {
-      Promise<ChangeIndex> index = Invariants.present(kept.get(place), "an index").index();
-      bytes += index.isDone() && index.failure() == null ? index.await().weight() : 0;
+    for (Kept each : List.copyOf(kept.keySet()).reversed()) {
+      ChangeIndex index = each.built();
+      bytes += ENTRY_BYTES + (index == null ? 0 : index.weight());
       if (bytes > KEPT_BYTES_MAX) {
-        kept.remove(place);
+        kept.remove(each);
       }
     }
   }
 
   private void forgetUnused() {
-    kept.keySet().retainAll(usedLately);
-    usedLately.clear();
+    kept.values().removeIf(used -> !used);
+    kept.replaceAll((each, used) -> false);
   }
 
   private static Span heldPart(Replica replica, int layer) {

@@ -14,6 +14,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -43,6 +44,9 @@ public final class Delta {
 
   /** The versions of a layer above a stamp. */
   private record Stretch(Layer layer, long since) {}
+
+  /** What one view alone has, tombstones included, and what is known of the shared view there. */
+  private record Side(Page own, Page shared) {}
 
   private final Gateway gateway;
   private final Lookups lookups;
@@ -113,33 +117,39 @@ public final class Delta {
     }
   }
 
-  /**
-   * The first versions of a layer above a stamp: the newest of each record, or with limit 0 all.
-   */
-  public static Page versions(
-      Gateway gateway, Layer layer, long since, Span span, int limit, Deadline deadline) {
-    ReadRequest read =
-        layer.request(List.of(span), limit, false).setSince(since).setHistory(limit == 0).build();
-    if (since == 0) {
+  /** The first page of all the versions that a layer has above a stamp. */
+  public static Page history(
+      Gateway gateway, Layer layer, long since, Span span, Deadline deadline) {
+    return read(
+        gateway,
+        layer.request(List.of(span), 0, false).setSince(since).setHistory(true).build(),
+        deadline);
+  }
+
+  private static Page read(Gateway gateway, ReadRequest read, Deadline deadline) {
+    if (read.getSince() == 0) {
       return gateway.reader().readLayer(read, deadline).getPages(0);
     }
     Router router = gateway.router();
     return router.routed(
         deadline,
         map -> {
-          Branch branch = map.branch(layer.id());
+          Branch branch = map.branch(read.getLayer());
           long journaled =
               branch == null || branch.getMirror() ? Long.MAX_VALUE : branch.getSettledAt();
           var request = ChangesRequest.newBuilder().setRead(read).setJournaledSince(journaled);
-          int shard = map.shardAt(Keys.position(layer.id(), span.getFrom())).getId();
+          int shard =
+              map.shardAt(Keys.position(read.getLayer(), read.getSpans(0).getFrom())).getId();
           return router.leaderCall(shard, ChangeService.CHANGES, request.build(), deadline);
         });
   }
 
   private ChangePage step(Span span, int limit, Deadline deadline) {
-    Promise<Page> reading = gateway.lane().spawn(() -> read(onlyFrom, span, limit, deadline));
-    Page to = read(onlyTo, span, limit, deadline);
-    Page from = reading.await();
+    Promise<Side> reading = gateway.lane().spawn(() -> side(onlyFrom, span, limit, deadline));
+    Side newer = side(onlyTo, span, limit, deadline);
+    Side older = reading.await();
+    Page to = Pages.overlay(newer.own(), older.shared());
+    Page from = Pages.overlay(older.own(), newer.shared());
     Page either = Pages.overlay(to, from);
     List<Version> touched = either.getVersionsList();
     ByteString resume = touched.size() > limit ? touched.get(limit).getKey() : either.getResume();
@@ -176,15 +186,39 @@ public final class Delta {
     return changes;
   }
 
-  /** The stretches' versions, tombstones included, the nearest layer's winning. */
-  private Page read(List<Stretch> stretches, Span span, int limit, Deadline deadline) {
-    List<Page> pages =
-        Parallel.map(
-            gateway.lane(),
-            stretches,
-            Integer.MAX_VALUE,
-            each -> versions(gateway, each.layer(), each.since(), span, limit, deadline));
-    return pages.stream().reduce(Pages::overlay).orElse(Page.getDefaultInstance());
+  /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */
+  private Side side(List<Stretch> stretches, Span span, int limit, Deadline deadline) {
+    return Parallel.map(
+            gateway.lane(), stretches, stretches.size(), each -> side(each, span, limit, deadline))
+        .stream()
+        .reduce((upper, lower) -> new Side(Pages.overlay(upper.own(), lower.own()), lower.shared()))
+        .orElse(new Side(Page.getDefaultInstance(), Page.getDefaultInstance()));
+  }
+
+  /** A superseded version lies right after its successor, so it comes without a look-up. */
+  private Side side(Stretch stretch, Span span, int limit, Deadline deadline) {
+    ReadRequest.Builder request = stretch.layer().request(List.of(span), limit, false);
+    long since = stretch.since();
+    Page page = read(gateway, request.setSince(since).setSuperseded(since != 0).build(), deadline);
+    if (since == 0) {
+      return new Side(page, Page.getDefaultInstance());
+    }
+    Page.Builder own = Page.newBuilder().setResume(page.getResume());
+    List<Version> superseded = new ArrayList<>();
+    boolean inherits = shared.layers().size() > 1;
+    for (Version version : page.getVersionsList()) {
+      if (version.getStamp() > since) {
+        own.addVersions(version);
+        if (!inherits) {
+          superseded.add(Records.tombstone(version.getKey()));
+        }
+      } else if (inherits) {
+        superseded.add(version);
+      } else {
+        superseded.set(superseded.size() - 1, version);
+      }
+    }
+    return new Side(own.build(), Page.newBuilder().addAllVersions(superseded).build());
   }
 
   /** For each key, the page's version of it. */

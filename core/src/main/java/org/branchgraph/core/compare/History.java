@@ -56,7 +56,7 @@ final class History {
     for (Layer layer : view.layers().reversed()) {
       NavigableMap<Long, List<Version>> byStamp = new TreeMap<>();
       for (Span span = Entities.body(request.getId()); span != null; ) {
-        Page page = Delta.versions(gateway, layer, 0, span, 0, deadline);
+        Page page = Delta.history(gateway, layer, 0, span, deadline);
         for (Version version : page.getVersionsList()) {
           byStamp.computeIfAbsent(version.getStamp(), stamp -> new ArrayList<>()).add(version);
         }

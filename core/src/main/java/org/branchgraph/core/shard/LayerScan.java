@@ -152,17 +152,25 @@ final class LayerScan {
         advance(cursor, leap, first, stamp);
         continue;
       }
-      boolean wanted = version > request.getSince();
+      boolean recent = version > request.getSince();
+      boolean wanted =
+          recent
+              ? taken == 0 || (request.getHistory() && !isFull(taken))
+              : taken > 0 && request.getSuperseded();
       if (wanted) {
         byte[] value = cursor.value();
         page.addVersions(
             version(Keys.recordKey(key), version, StoredValues.value(value, 0, value.length)));
+        taken++;
       }
-      if (!wanted || !request.getHistory() || isFull(++taken)) {
+      if (recent && request.getHistory() && !isFull(taken)) {
+        cursor.next();
+      } else if (recent && request.getSuperseded()) {
+        advance(cursor, ++steps > STEPS_BEFORE_SEEK, first, request.getSince());
+      } else {
         passRecord(cursor, key);
         return;
       }
-      cursor.next();
     }
   }
 

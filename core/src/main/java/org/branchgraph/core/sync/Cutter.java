@@ -120,7 +120,7 @@ final class Cutter {
     ByteString end = Spans.covered(span, history).getTo();
     NavigableMap<ByteString, Trail> trails = new TreeMap<>(Spans.ORDER);
     started.forEach(trail -> trails.put(trail.key(), trail));
-    List<Trail> later = Trail.of(history.getVersionsList(), key -> null);
+    List<Trail> later = Trail.of(history.getVersionsList());
     List<ByteString> fresh =
         later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
     Iterator<@Nullable ByteString> before =
@@ -143,7 +143,7 @@ final class Cutter {
       if (deadline.passed()) {
         throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
       }
-      Page page = Delta.versions(gateway, layer, stops.getFirst(), span, 0, deadline);
+      Page page = Delta.history(gateway, layer, stops.getFirst(), span, deadline);
       page.getVersionsList().stream()
           .filter(version -> Keys.part(version.getKey()).isData())
           .forEach(history::addVersions);

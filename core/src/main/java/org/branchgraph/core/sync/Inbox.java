@@ -56,6 +56,10 @@ final class Inbox {
         deadline,
         bookings -> runs.forEach(run -> bookings.admit(bookings.arrival(origin, run))));
     CatalogView catalog = gateway.catalog().view();
+    if (parcels.size() == 1) {
+      Chunk only = parcels.getFirst().chunk();
+      Spreader.consider(gateway, Arrival.of(catalog, origin, only.getRun()), only);
+    }
     long largest =
         parcels.stream().mapToLong(each -> ChunkFormat.cargoBytes(each.chunk())).max().orElse(0);
     int width = Math.clamp(CARGO_BYTES_AT_ONCE / (largest + 1), 1, CHUNKS_AT_ONCE);

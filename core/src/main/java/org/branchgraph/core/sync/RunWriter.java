@@ -7,9 +7,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.compare.Snapshots;
@@ -30,7 +30,6 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
@@ -46,7 +45,12 @@ final class RunWriter {
   private final Delivery delivery;
   private final Run run;
   private final Branch branch;
+  private final View inherited;
   private final View base;
+
+  /** The layer's last published stamp; 0 if this run founds it. */
+  private final long published;
+
   private final Lookups lookups;
   private final LayerWriter writer;
 
@@ -56,10 +60,9 @@ final class RunWriter {
     this.delivery = delivery;
     run = delivery.getRun();
     branch = Snapshots.branch(catalog, delivery.getLayer());
-    base =
-        isFounding()
-            ? Snapshots.inherited(catalog, branch)
-            : Snapshots.view(catalog, branch, Snapshots.lastPublished(branch));
+    published = branch.getPublishedCount() == 0 ? 0 : Snapshots.lastPublished(branch);
+    inherited = Snapshots.inherited(catalog, branch);
+    base = published == 0 ? inherited : Snapshots.view(catalog, branch, published);
     lookups = new Lookups(gateway);
     writer = new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch());
   }
@@ -72,14 +75,9 @@ final class RunWriter {
   ChunkReceipt write(Span span, Cargo cargo, Deadline deadline) {
     List<Version> records = cargo.getRecordsList();
     if (!records.isEmpty()) {
-      List<ByteString> owned = ownedKeys(records);
-      Promise<Map<ByteString, ByteString>> reading =
-          gateway.lane().spawn(() -> atBase(owned, deadline));
       long settled = writer.put(records, deadline);
-      List<Version> held = readBack(span, owned, settled, deadline);
-      Map<ByteString, ByteString> before = reading.await();
-      List<Trail.HashStep> steps =
-          gateway.lane().offload(() -> Trail.hashSteps(Trail.of(held, before::get))).await();
+      List<Trail> held = trails(readBack(span, records, settled, deadline), deadline);
+      List<Trail.HashStep> steps = gateway.lane().offload(() -> Trail.hashSteps(held)).await();
       if (!Lists.transform(steps, step -> step.amount().toBytes())
           .equals(cargo.getHashStepsList())) {
         throw INVALID_ARGUMENT.because(
@@ -124,7 +122,10 @@ final class RunWriter {
    * fencing out this epoch too, or a slower eraser could remove what the new run writes.
    */
   void erase(Deadline deadline) {
-    ReadRequest unpublished = unpublished(writer.fence(deadline), Long.MAX_VALUE - 1);
+    ReadRequest unpublished =
+        unpublished(writer.fence(deadline), Long.MAX_VALUE - 1).toBuilder()
+            .clearSuperseded()
+            .build();
     for (Span span = Spans.all(); span != null; ) {
       Page page = readPage(unpublished, span, deadline);
       writer.remove(
@@ -139,8 +140,7 @@ final class RunWriter {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
       Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
-      Map<ByteString, ByteString> before = atBase(ownedKeys(page.getVersionsList()), deadline);
-      Trail.of(page.getVersionsList(), before::get).forEach(trail -> trail.addTo(amounts));
+      trails(page.getVersionsList(), deadline).forEach(trail -> trail.addTo(amounts));
       span = Spans.after(span, page);
     }
     List<Trail.HashStep> steps = new ArrayList<>();
@@ -164,36 +164,48 @@ final class RunWriter {
   }
 
   /** A new layer holds nothing but this run, so one scan does for all the keys. */
-  private List<Version> readBack(
-      Span span, List<ByteString> owned, long settled, Deadline deadline) {
+  private List<Version> readBack(Span span, List<Version> sent, long settled, Deadline deadline) {
     List<Span> spans =
-        isFounding() ? List.of(Bounds.records(span)) : Lists.transform(owned, Spans::of);
+        isFounding() ? List.of(Bounds.records(span)) : Lists.transform(ownedKeys(sent), Spans::of);
     return lookups.versions(unpublished(settled, Runs.stamp(run)), spans, deadline).stream()
         .flatMap(List::stream)
         .filter(each -> Keys.part(each.getKey()).isOwned())
         .filter(
             each ->
-                Keys.part(each.getKey()) != Part.CONTENT || Spans.contains(span, Bounds.of(each)))
+                Keys.part(each.getKey()) != Part.CONTENT
+                    || each.getStamp() <= published
+                    || Spans.contains(span, Bounds.of(each)))
         .toList();
   }
 
-  private Map<ByteString, ByteString> atBase(List<ByteString> keys, Deadline deadline) {
-    Map<ByteString, ByteString> present = new HashMap<>();
-    List<@Nullable ByteString> values = lookups.values(base, keys, deadline);
-    for (int i = 0; i < keys.size(); i++) {
-      ByteString value = values.get(i);
-      if (value != null) {
-        present.put(keys.get(i), value);
+  /** Tells the run's versions from those that they supersede, and looks up the inherited ones. */
+  private List<Trail> trails(List<Version> versions, Deadline deadline) {
+    List<Trail> trails = new ArrayList<>(Trail.of(versions));
+    List<Integer> unknown = new ArrayList<>();
+    for (int i = 0; i < trails.size(); i++) {
+      List<Version> all = trails.get(i).versions();
+      if (all.getFirst().getStamp() > published) {
+        unknown.add(i);
+      } else {
+        ByteString before = Change.valueOf(all.getFirst());
+        trails.set(i, new Trail(trails.get(i).key(), before, all.subList(1, all.size())));
       }
     }
-    return present;
+    List<ByteString> keys = unknown.stream().map(i -> trails.get(i).key()).toList();
+    Iterator<@Nullable ByteString> before = lookups.values(inherited, keys, deadline).iterator();
+    for (int i : unknown) {
+      trails.set(i, new Trail(trails.get(i).key(), before.next(), trails.get(i).versions()));
+    }
+    return trails;
   }
 
+  /** Reads the versions above the published stamp, each record's followed by its published one. */
   private ReadRequest unpublished(long settled, long until) {
     return new Layer(branch.getId(), until, settled, true)
         .request(List.of(), 0, false)
-        .setSince(isFounding() ? 0 : Snapshots.lastPublished(branch))
+        .setSince(published)
         .setHistory(true)
+        .setSuperseded(true)
         .build();
   }
 
@@ -205,7 +217,7 @@ final class RunWriter {
   }
 
   private boolean isFounding() {
-    return branch.getPublishedCount() == 0;
+    return published == 0;
   }
 
   private static boolean isCut(Span span, ByteString key) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.compare.Sum;
@@ -20,8 +19,8 @@ record Trail(ByteString key, @Nullable ByteString before, List<Version> versions
   /** How far an owner's records at one stop move its hash. */
   record HashStep(ByteString anyKey, long stamp, Sum amount) {}
 
-  /** Groups versions that are in key order, in any order of stamps. */
-  static List<Trail> of(List<Version> versions, Function<ByteString, @Nullable ByteString> before) {
+  /** Groups versions that are in key order, in any order of stamps, with no base values. */
+  static List<Trail> of(List<Version> versions) {
     List<Trail> trails = new ArrayList<>();
     for (int from = 0, to = 0; from < versions.size(); from = to) {
       ByteString key = versions.get(from).getKey();
@@ -32,7 +31,7 @@ record Trail(ByteString key, @Nullable ByteString before, List<Version> versions
       if (own.size() > 1) {
         own = own.stream().sorted(Comparator.comparingLong(Version::getStamp)).toList();
       }
-      trails.add(new Trail(key, before.apply(key), own));
+      trails.add(new Trail(key, null, own));
     }
     return trails;
   }
