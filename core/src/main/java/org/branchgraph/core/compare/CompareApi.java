@@ -18,6 +18,7 @@ import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
@@ -91,8 +92,11 @@ public final class CompareApi {
     if (carried != 0 && carried != Sum.BYTES) {
       throw INVALID_ARGUMENT.because("pass a page's rest on unchanged");
     }
+    List<Snapshot> read =
+        request.hasFrom() ? List.of(request.getFrom(), request.getTo()) : List.of(request.getTo());
+    read.forEach(this::lease);
     return snapshots.reading(
-        request.hasFrom() ? List.of(request.getFrom(), request.getTo()) : List.of(request.getTo()),
+        read,
         deadline,
         catalog ->
             pager.page(
@@ -101,6 +105,15 @@ public final class CompareApi {
                 Snapshots.branch(catalog, request.getTo().getBranch()),
                 request,
                 deadline));
+  }
+
+  /** Each page keeps its snapshots from pruning until the next, so a job may outlast retention. */
+  private void lease(Snapshot snapshot) {
+    CatalogView catalog = gateway.catalog().view();
+    Branch branch = catalog.branch(snapshot.getBranch());
+    if (branch != null && !branch.getMirror() && snapshot.getStamp() >= catalog.horizon()) {
+      gateway.transactions().lease(snapshot.getStamp());
+    }
   }
 
   private SnapshotList snapshots(Caller caller, SnapshotsRequest request, Deadline deadline) {

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -21,9 +22,12 @@ import org.branchgraph.core.shard.Reads;
 
 /** The open transactions of one lane. */
 public final class Transactions {
+  private static final long LEASE_MILLIS = 30_000;
+
   private final Gateway gateway;
   private final long name;
   private final Set<Transaction> open = new LinkedHashSet<>();
+  private final NavigableMap<Long, Deadline> leases = new TreeMap<>();
   private long lastSequence;
   private long floor;
   private boolean floorKnown;
@@ -94,7 +98,14 @@ public final class Transactions {
 
   /** The lowest stamp that an open transaction reads at; {@code Long.MAX_VALUE} if none does. */
   public long oldestSnapshot() {
-    return open.stream().mapToLong(Transaction::oldestStamp).min().orElse(Long.MAX_VALUE);
+    leases.values().removeIf(Deadline::passed);
+    long leased = leases.isEmpty() ? Long.MAX_VALUE : leases.firstKey();
+    return open.stream().mapToLong(Transaction::oldestStamp).reduce(leased, Math::min);
+  }
+
+  /** For a while, the stamp counts as an open snapshot: a job that reads in pages has no other. */
+  public void lease(long stamp) {
+    leases.put(stamp, gateway.lane().deadline(LEASE_MILLIS));
   }
 
   /** A restart forgets the fences, but they all lie before it. */

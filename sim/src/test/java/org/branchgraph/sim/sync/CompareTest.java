@@ -248,9 +248,27 @@ class CompareTest {
                         () -> site.client.call(CompareGrpc.getDigestMethod(), request.build())))
                 .isIn(null, ErrorCode.INVALID_ARGUMENT);
           }
+          world.sleep(30_000); // Those pages have leased the stamp.
           site.age();
           assertThat(ClientError.codeOf(() -> diff(site, old, snapshot(site, "main", 0), 0)))
               .isEqualTo(ErrorCode.EXPIRED);
+        });
+  }
+
+  @Test
+  void aJobThatKeepsReadingOutlastsRetention() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withRetention(5000));
+          Snapshot old = snapshot(site, "main", site.populate("main", "r", 5));
+          var request = PageRequest.newBuilder().setTo(old).build();
+          var first = site.client.call(CompareGrpc.getDigestMethod(), request);
+          for (int page = 0; page < 6; page++) {
+            site.branch("main").write(tx -> tx.set("root", Map.of("at", world.lane().nanos())));
+            world.sleep(15_000);
+            assertThat(site.client.call(CompareGrpc.getDigestMethod(), request)).isEqualTo(first);
+          }
         });
   }
 
