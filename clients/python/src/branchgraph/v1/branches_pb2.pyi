@@ -21,7 +21,7 @@ class AlterBranchRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "id", "mirror", "name", "parent", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "id", "mirror", "name", "parent", "parent_id", "writers"]
     BEST_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FORKED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,7 @@ class BranchInfo(_message.Message):
     MIRROR_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
+    PARENT_ID_FIELD_NUMBER: _ClassVar[int]
     WRITERS_FIELD_NUMBER: _ClassVar[int]
     best_node: str
     expires_unix_millis: int
@@ -37,8 +38,9 @@ class BranchInfo(_message.Message):
     mirror: bool
     name: str
     parent: str
+    parent_id: int
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]

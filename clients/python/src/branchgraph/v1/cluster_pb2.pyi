@@ -11,30 +11,44 @@ class Accepted(_message.Message):
     def __init__(self) -> None: ...
 
 class ClusterStatus(_message.Message):
-    __slots__ = ["branches", "changes", "cluster_id", "healthy", "lag_millis", "nodes", "now", "problems", "replicas", "retention_millis", "shards"]
+    __slots__ = ["branches", "changes", "cluster_id", "commit_latency", "healthy", "lag_millis", "nodes", "now", "problems", "read_latency", "replicas", "retention_millis", "shards"]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_LATENCY_FIELD_NUMBER: _ClassVar[int]
     HEALTHY_FIELD_NUMBER: _ClassVar[int]
     LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    READ_LATENCY_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     RETENTION_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     branches: int
     changes: int
     cluster_id: str
+    commit_latency: Latency
     healthy: bool
     lag_millis: int
     nodes: _containers.RepeatedCompositeFieldContainer[NodeStatus]
     now: int
     problems: _containers.RepeatedScalarFieldContainer[str]
+    read_latency: Latency
     replicas: int
     retention_millis: int
     shards: _containers.RepeatedCompositeFieldContainer[ShardStatus]
-    def __init__(self, healthy: bool = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., replicas: _Optional[int] = ..., retention_millis: _Optional[int] = ..., branches: _Optional[int] = ..., lag_millis: _Optional[int] = ..., changes: _Optional[int] = ..., now: _Optional[int] = ...) -> None: ...
+    def __init__(self, healthy: bool = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., replicas: _Optional[int] = ..., retention_millis: _Optional[int] = ..., branches: _Optional[int] = ..., lag_millis: _Optional[int] = ..., changes: _Optional[int] = ..., now: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ...) -> None: ...
+
+class Latency(_message.Message):
+    __slots__ = ["p50_millis", "p99_millis", "samples"]
+    P50_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    P99_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SAMPLES_FIELD_NUMBER: _ClassVar[int]
+    p50_millis: float
+    p99_millis: float
+    samples: int
+    def __init__(self, samples: _Optional[int] = ..., p50_millis: _Optional[float] = ..., p99_millis: _Optional[float] = ...) -> None: ...
 
 class MoveRequest(_message.Message):
     __slots__ = ["shard", "to"]
@@ -46,13 +60,14 @@ class MoveRequest(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., to: _Optional[str] = ..., **kwargs) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["address", "bytes", "clock_offset_millis", "commits_per_second", "host", "leaders", "name", "peer_address", "reads_per_second", "replicas", "state", "zone"]
+    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "host", "leaders", "name", "peer_address", "read_latency", "reads_per_second", "replicas", "state", "zone"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
     CLOCK_OFFSET_MILLIS_FIELD_NUMBER: _ClassVar[int]
     COMMITS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_LATENCY_FIELD_NUMBER: _ClassVar[int]
     DOWN: NodeStatus.State
     DRAINING: NodeStatus.State
     HOST_FIELD_NUMBER: _ClassVar[int]
@@ -60,6 +75,7 @@ class NodeStatus(_message.Message):
     NAME_FIELD_NUMBER: _ClassVar[int]
     PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     READS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    READ_LATENCY_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     RETIRED: NodeStatus.State
     RETIRING: NodeStatus.State
@@ -69,16 +85,18 @@ class NodeStatus(_message.Message):
     address: str
     bytes: int
     clock_offset_millis: int
+    commit_latency: Latency
     commits_per_second: float
     host: str
     leaders: int
     name: str
     peer_address: str
+    read_latency: Latency
     reads_per_second: float
     replicas: int
     state: NodeStatus.State
     zone: str
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ...) -> None: ...
 
 class RetireRequest(_message.Message):
     __slots__ = ["cancel", "node"]

@@ -90,7 +90,9 @@ final class LargeCluster implements Backend {
     var list = BranchList.newBuilder().setCursor(first + PAGE > FORKS ? "" : "" + (first + PAGE));
     for (int i = first; i < first + PAGE && i <= FORKS; i++) {
       BranchInfo.Builder branch = list.addBranchesBuilder().setName(i == 0 ? "main" : "run-" + i);
+      branch.setId(i + 1);
       if (i > 0) {
+        branch.setParentId(i > 2990 ? 2001 : 1);
         branch.setParent(i > 2990 ? "run-2000" : "main").setForkedAt((1L << 58) + i);
       }
     }

@@ -42,6 +42,7 @@ class RealClusterTest {
 
       entities(browser, stamp);
       diff(browser);
+      reusedName(browser, db);
       browser.visit("jobs");
       browser.awaitText("Last collection", "No other cluster has synced");
       assertThat(browser.errors()).isEmpty();
@@ -92,6 +93,15 @@ class RealClusterTest {
     browser.awaitText("1 entity and 1 link differ", MARKUP, "" + BEYOND_DOUBLES, "2.5", "feeds");
     assertThat(browser.count("main img")).isZero();
     browser.screenshot("diff");
+  }
+
+  private static void reusedName(Browser browser, Database db) {
+    Branch orphan = db.branch("trial").fork("orphan");
+    db.deleteBranch("trial");
+    orphan.fork("trial");
+    browser.visit("branches");
+    browser.awaitText("forked from trial", "forked from orphan");
+    assertThat(browser.count(".row")).isEqualTo(3);
   }
 
   /** Only a sample of the commits is timed, so this may take a few. */

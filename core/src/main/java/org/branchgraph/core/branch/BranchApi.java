@@ -93,6 +93,7 @@ public final class BranchApi {
         .setId(id)
         .setName(branch.getName())
         .setParent(parent == null ? "" : parent.getName())
+        .setParentId(branch.getParent())
         .setForkedAt(branch.getForkedAt())
         .setMirror(branch.getMirror())
         .setBestNode(best == null ? "" : best)

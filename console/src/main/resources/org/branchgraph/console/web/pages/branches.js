@@ -7,11 +7,14 @@ import { badge, card, empty, later, searchBox } from '../lib/widgets.js';
 const AT_ONCE = 50;
 const OPEN_AT_FIRST_MAX = 60;
 
+/** Stands for the parent of branches that are no forks, or whose parents are deleted. */
+const TOP = null;
+
 export function branches(params, signal) {
   return later(async () => {
     const all = await listAll(signal);
-    const names = new Set(all.map((branch) => branch.name));
-    const forks = Map.groupBy(all, ({ parent }) => (names.has(parent) ? parent : ''));
+    const ids = new Set(all.map((branch) => branch.id));
+    const forks = Map.groupBy(all, ({ parentId }) => (ids.has(parentId) ? parentId : TOP));
     const tree = h('div.tree');
     const search = searchBox('Find a branch', '', draw);
 
@@ -20,7 +23,7 @@ export function branches(params, signal) {
       const found = all.filter((branch) => branch.name.toLowerCase().includes(wanted));
       const depth = all.length <= OPEN_AT_FIRST_MAX ? Infinity : 1;
       if (found.length === 0) fill(tree, empty('No branch has such a name.'));
-      else fill(tree, wanted ? level(found, forks, 0) : level(forks.get('') ?? all, forks, depth));
+      else fill(tree, wanted ? level(found, forks, 0) : level(forks.get(TOP), forks, depth));
     }
 
     draw();
@@ -41,7 +44,7 @@ async function listAll(signal) {
 
 /** Branches with forks come first, or thousands of leaves would hide them. */
 function level(siblings, forks, openDepth) {
-  const waiting = siblings.toSorted((a, b) => forks.has(b.name) - forks.has(a.name));
+  const waiting = siblings.toSorted((a, b) => forks.has(b.id) - forks.has(a.id));
   const button = h('button', { onclick: extend });
   const more = h('li', h('div.row', button));
   const list = h('ul', more);
@@ -55,7 +58,7 @@ function level(siblings, forks, openDepth) {
 }
 
 function item(branch, forks, openDepth) {
-  const children = forks.get(branch.name);
+  const children = forks.get(branch.id);
   const below = h('div');
   const toggle = children && h('button.toggle', { onclick: flip }, counted(children.length, 'fork'));
   function flip() {
