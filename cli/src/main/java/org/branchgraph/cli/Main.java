@@ -50,6 +50,7 @@ import picocli.CommandLine.ScopeType;
       // Measuring and testing.
       DemoCommand.class,
       BenchCommand.class,
+      ProbeCommand.class,
       TortureCommand.class,
     })
 public final class Main {
