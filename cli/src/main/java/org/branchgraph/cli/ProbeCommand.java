@@ -57,7 +57,8 @@ final class ProbeCommand implements Callable<Integer> {
       }
     }
     var text = new StringBuilder();
-    figures.forEach((name, value) -> text.append(String.format(Locale.ROOT, "%-28s %.2f%n", name, value)));
+    figures.forEach(
+        (name, value) -> text.append(String.format(Locale.ROOT, "%-28s %.2f%n", name, value)));
     output.result(figures, text.toString());
     return 0;
   }

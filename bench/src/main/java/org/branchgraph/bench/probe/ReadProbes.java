@@ -44,7 +44,8 @@ final class ReadProbes {
   static Map<String, Double> versions(Database database, Duration period) {
     Branch branch = database.branch("main").fork("probe-versions");
     editEach(branch, 2, (tx, i) -> tx.create(id(i), "Reach", Map.of("flow", 0)));
-    Tasks.forEach(VERSIONS, 256, i -> Patience.commit(branch, tx -> tx.set(id(1), Map.of("flow", i))));
+    Tasks.forEach(
+        VERSIONS, 256, i -> Patience.commit(branch, tx -> tx.set(id(1), Map.of("flow", i))));
     return ImmutableMap.of(
         "one_version_ms",
         Timing.of(period, () -> branch.read(id(0), false).orElseThrow()).medianMillis(),
@@ -71,7 +72,11 @@ final class ReadProbes {
         Timing.of(period, () -> Patience.commit(branch, tx -> tx.set("large", Map.of("p1", 2))))
             .medianMillis(),
         "get_16_mib_ms",
-        time(branch, period, CONTENT_BYTES, tx -> tx.get("large", true).orElseThrow().content().size()),
+        time(
+            branch,
+            period,
+            CONTENT_BYTES,
+            tx -> tx.get("large", true).orElseThrow().content().size()),
         "page_100000_links_ms",
         time(branch, period, ENTITIES, tx -> tx.linksTo("large").count()),
         "trace_100000_entities_ms",
@@ -81,7 +86,8 @@ final class ReadProbes {
   private static double time(
       Branch branch, Duration period, long expected, ToLongFunction<Transaction> read) {
     return Timing.of(
-            period, () -> checkState(branch.run(WEAK, read::applyAsLong) == expected, "a wrong answer"))
+            period,
+            () -> checkState(branch.run(WEAK, read::applyAsLong) == expected, "a wrong answer"))
         .medianMillis();
   }
 
