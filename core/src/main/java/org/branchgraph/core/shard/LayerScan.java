@@ -14,6 +14,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of one request from the store, at one stamp. */
@@ -28,6 +29,7 @@ final class LayerScan {
   private final ReadRequest request;
   private final long stamp;
   private boolean usesCache;
+  private @Nullable SpanWalk walk;
   private long newest;
   private long validUntil = Long.MAX_VALUE;
   private int bytes;
@@ -88,11 +90,15 @@ final class LayerScan {
   /** One page for each span, cut at the position where the shard ends. */
   List<Page> pages(List<Span> spans, long end) {
     List<Page> pages = new ArrayList<>(spans.size());
-    for (Span span : spans) {
-      Span held = Spans.before(span, request.getLayer(), end);
-      Page page = page(held);
-      boolean cut = page.getResume().isEmpty() && !held.equals(span);
-      pages.add(cut ? page.toBuilder().setResume(held.getTo()).build() : page);
+    try (SpanWalk opened =
+        usesCache ? null : SpanWalk.over(replica.store, request.getLayer(), spans)) {
+      walk = opened;
+      for (Span span : spans) {
+        Span held = Spans.before(span, request.getLayer(), end);
+        Page page = page(held);
+        boolean cut = page.getResume().isEmpty() && !held.equals(span);
+        pages.add(cut ? page.toBuilder().setResume(held.getTo()).build() : page);
+      }
     }
     return pages;
   }
@@ -127,7 +133,8 @@ final class LayerScan {
 
   private Page readStore(Span span) {
     Page.Builder page = Page.newBuilder();
-    try (Cursor cursor = replica.store.scan(Spans.stored(request.getLayer(), span))) {
+    KeyRange range = Spans.stored(request.getLayer(), span);
+    try (Cursor cursor = walk == null ? replica.store.scan(range) : walk.scan(range)) {
       for (byte[] key = keyAt(cursor); key.length > 0; key = keyAt(cursor)) {
         if (isSpent() || isFull(page.getVersionsCount())) {
           return page.setResume(Keys.recordKey(key)).build();

@@ -78,7 +78,7 @@ final class Inbox {
     return result.build();
   }
 
-  /** Makes bookings, in an update that may take so many new layers. */
+  /** Books some steps, in an update that may take so many new layers. */
   static void book(Gateway gateway, int layers, Deadline deadline, Consumer<Bookings> steps) {
     Retries.update(
         gateway,

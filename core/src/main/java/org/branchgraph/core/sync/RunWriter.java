@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -29,6 +30,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
@@ -80,10 +82,7 @@ final class RunWriter {
       List<Trail.HashStep> steps = gateway.lane().offload(() -> Trail.hashSteps(held)).await();
       if (!Lists.transform(steps, step -> step.amount().toBytes())
           .equals(cargo.getHashStepsList())) {
-        throw INVALID_ARGUMENT.because(
-            ("what this cluster holds for '%s' does not match the source's hashes; run `branchgraph"
-                    + " check` on both, then delete the mirror and sync again")
-                .formatted(Runs.mirrorName(delivery.getOrigin(), run)));
+        throw mismatch(deadline);
       }
       storeHashes(steps.stream().filter(step -> !isCut(span, step.anyKey())).toList(), deadline);
     }
@@ -134,6 +133,18 @@ final class RunWriter {
       span = Spans.after(span, page);
     }
     new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch() + 1).fence(deadline);
+  }
+
+  /** The records may just have been erased by a run that has displaced this one. */
+  private Failure mismatch(Deadline deadline) {
+    Arrival now = Arrival.of(gateway.catalog().refresh(deadline), delivery.getOrigin(), run);
+    if (!now.isWritable() || now.delivery().getEpoch() != delivery.getEpoch()) {
+      return UNAVAILABLE.because("another run has just taken over the mirror; try again");
+    }
+    return INVALID_ARGUMENT.because(
+        ("what this cluster holds for '%s' does not match the source's hashes; run `branchgraph"
+                + " check` on both, then delete the mirror and sync again")
+            .formatted(Runs.mirrorName(delivery.getOrigin(), run)));
   }
 
   private List<Trail.HashStep> hashSteps(String id, long settled, Deadline deadline) {

@@ -1,0 +1,169 @@
+package org.branchgraph.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.branchgraph.api.SyncProgressRequest;
+import org.branchgraph.api.SyncTargetGrpc;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Poll;
+import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sync, backup, restore, diff, digest, merge and check, between real nodes. */
+class SyncCommandsTest {
+  private static LocalCluster source;
+  private static LocalCluster partner;
+  private static Database db;
+  @TempDir private Path dir;
+
+  @BeforeAll
+  static void start() {
+    source = oneNode();
+    partner = oneNode();
+    db = source.connect();
+    db.branch("main")
+        .run(
+            Isolation.STRONG,
+            tx -> {
+              for (int i = 0; i < 100; i++) {
+                tx.create("reach/" + i, "Reach", Map.of("flow", i));
+                tx.link("root", "contains", "reach/" + i);
+              }
+              return null;
+            });
+  }
+
+  @AfterAll
+  static void stop() {
+    db.close();
+    source.close();
+    partner.close();
+  }
+
+  @Test
+  void syncRidesOutACrashOfThePartnerAndThenSendsOnlyChanges() throws Exception {
+    set(db.branch("main").fork("dry"), -1);
+    Object[] sync = {"sync", "--to", partner.clientConfig(), "--branch", "d*", "--chunk-size", 2};
+    var first = CompletableFuture.supplyAsync(() -> on(source, sync));
+    try (Database other = partner.connect()) {
+      var request = SyncProgressRequest.getDefaultInstance();
+      Poll.until(
+          Duration.ofMinutes(1),
+          () ->
+              first.isDone()
+                  || other
+                          .call(SyncTargetGrpc.getGetSyncProgressMethod(), request)
+                          .getIncomingCount()
+                      > 0);
+    }
+    partner.node(0).kill();
+    partner.up();
+
+    assertThat(first.get().get("records").asInt()).isEqualTo(302);
+    set(db.branch("dry"), -2);
+    assertThat(on(source, sync).get("records").asInt()).isOne();
+    assertThat(digest(partner, "origin/dry")).isEqualTo(digest(source, "dry"));
+    assertThat(on(partner, "check").get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
+  void incompleteSetWaitsAndADamagedFileIsNamed() throws IOException {
+    on(source, "sync", "--export", dir, "--branch", "main", "--chunk-size", 40);
+    List<Path> files;
+    try (Stream<Path> listing = Files.list(dir)) {
+      files = listing.toList();
+    }
+    Path cut = dir.resolve("cut-short");
+    Files.write(cut, Arrays.copyOf(Files.readAllBytes(files.get(0)), 30));
+
+    assertThat(on(partner, "sync", "--as", "lab", "--apply", files.get(1)).get("waiting"))
+        .hasSize(1);
+    Cli refused = Cli.run("sync", "--config", partner.clientConfig(), "--apply", cut);
+    assertThat(refused.exitCode()).isOne();
+    assertThat(refused.err()).contains("cut-short is damaged");
+    assertThat(on(partner, "sync", "--as", "lab", "--apply", dir).get("waiting")).isEmpty();
+    assertThat(digest(partner, "lab/main")).isEqualTo(digest(source, "main"));
+  }
+
+  @Test
+  void chunksOfFormatOneStillApply() throws URISyntaxException {
+    Path fixture = Path.of(getClass().getResource("/chunks-format-1").toURI());
+    assertThat(on(partner, "sync", "--as", "old", "--apply", fixture).get("waiting")).isEmpty();
+    assertThat(digest(partner, "old/main")).isEqualTo("9adaed45bce17c07a9f45dfebace58aa");
+    assertThat(digest(partner, "old/wet")).isEqualTo("3c7f46238f1519e4179ed2798220a2fe");
+    assertThat(on(partner, "check", "--branch", "old/*").get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
+  void restoreGivesAWritableMainWithTheSameDigest() {
+    on(source, "backup", "--out", dir);
+    try (LocalCluster fresh = oneNode()) {
+      on(fresh, "restore", dir);
+      assertThat(digest(fresh, "main")).isEqualTo(digest(source, "main"));
+      on(fresh, "put", "reach/1", "flow=0.5");
+      assertThat(digest(fresh, "main")).isNotEqualTo(digest(source, "main"));
+      assertThat(Cli.run("restore", "--config", fresh.clientConfig(), dir).err())
+          .contains("holds data");
+    }
+  }
+
+  @Test
+  void diffShowsAConflictThatMergeListsAndPreferSettles() {
+    set(db.branch("main").fork("left"), 7);
+    set(db.branch("main").fork("right"), 8);
+    assertThat(Cli.run("diff", "--config", source.clientConfig(), "left", "right").out())
+        .contains("~ reach/1  flow = 8", "Entities: 0 added, 0 removed, 1 changed");
+
+    Cli stopped =
+        Cli.run("merge", "--config", source.clientConfig(), "left", "--into", "right", "--json");
+    assertThat(stopped.exitCode()).isOne();
+    assertThat(stopped.document().at("/conflicts/0/name").asText()).isEqualTo("flow");
+    assertThat(
+            on(source, "merge", "left", "--into", "right", "--prefer", "left")
+                .get("stamp")
+                .asLong())
+        .isPositive();
+    assertThat(on(source, "diff", "left", "right").get("entity_changes")).isEmpty();
+  }
+
+  private static LocalCluster oneNode() {
+    return LocalCluster.temporary(ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)));
+  }
+
+  private static void set(Branch branch, int flow) {
+    branch.run(
+        Isolation.STRONG,
+        tx -> {
+          tx.set("reach/1", Map.of("flow", flow));
+          return null;
+        });
+  }
+
+  private static String digest(LocalCluster cluster, String branch) {
+    return on(cluster, "digest", "--branch", branch).get("digest").asText();
+  }
+
+  private static JsonNode on(LocalCluster cluster, Object... arguments) {
+    return Cli.json(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.clientConfig()))
+            .toArray());
+  }
+}
