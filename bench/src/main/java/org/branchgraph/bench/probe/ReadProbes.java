@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
@@ -38,7 +39,7 @@ final class ReadProbes {
       editEach(deep, 100, (tx, unused) -> tx.set(anyId(), Map.of("flow", 1.5)));
     }
     return ImmutableMap.of(
-        "one_fork_deep_ms", timeReads(plain, period), "100_forks_deep_ms", timeReads(deep, period));
+        "one_fork_deep_ms", timeReads(plain, period, ReadProbes::anyId), "100_forks_deep_ms", timeReads(deep, period, ReadProbes::anyId));
   }
 
   static Map<String, Double> versions(Database database, Duration period) {
@@ -48,9 +49,9 @@ final class ReadProbes {
         VERSIONS, 256, i -> Patience.commit(branch, tx -> tx.set(id(1), Map.of("flow", i))));
     return ImmutableMap.of(
         "one_version_ms",
-        Timing.of(period, () -> branch.read(id(0), false).orElseThrow()).medianMillis(),
+        timeReads(branch, period, () -> id(0)),
         "100000_versions_ms",
-        Timing.of(period, () -> branch.read(id(1), false).orElseThrow()).medianMillis());
+        timeReads(branch, period, () -> id(1)));
   }
 
   static Map<String, Double> shapes(Database database, Duration period) {
@@ -91,8 +92,8 @@ final class ReadProbes {
         .medianMillis();
   }
 
-  private static double timeReads(Branch branch, Duration period) {
-    return Timing.of(period, () -> branch.read(anyId(), false).orElseThrow()).medianMillis();
+  private static double timeReads(Branch branch, Duration period, Supplier<String> ids) {
+    return Timing.of(period, () -> checkState(branch.read(ids.get(), false).isPresent(), "an entity is lost")).medianMillis();
   }
 
   private static Branch withEntities(Database database, String name) {
