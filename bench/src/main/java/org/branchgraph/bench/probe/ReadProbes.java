@@ -39,7 +39,10 @@ final class ReadProbes {
       editEach(deep, 100, (tx, unused) -> tx.set(anyId(), Map.of("flow", 1.5)));
     }
     return ImmutableMap.of(
-        "one_fork_deep_ms", timeReads(plain, period, ReadProbes::anyId), "100_forks_deep_ms", timeReads(deep, period, ReadProbes::anyId));
+        "one_fork_deep_ms",
+        timeReads(plain, period, ReadProbes::anyId),
+        "100_forks_deep_ms",
+        timeReads(deep, period, ReadProbes::anyId));
   }
 
   static Map<String, Double> versions(Database database, Duration period) {
@@ -93,7 +96,10 @@ final class ReadProbes {
   }
 
   private static double timeReads(Branch branch, Duration period, Supplier<String> ids) {
-    return Timing.of(period, () -> checkState(branch.read(ids.get(), false).isPresent(), "an entity is lost")).medianMillis();
+    return Timing.of(
+            period,
+            () -> checkState(branch.read(ids.get(), false).isPresent(), "an entity is lost"))
+        .medianMillis();
   }
 
   private static Branch withEntities(Database database, String name) {
