@@ -1,8 +1,10 @@
 package org.branchgraph.core.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
@@ -20,6 +22,9 @@ public final class Charter {
   public static final int MAIN_ID = 1;
 
   private static final int FIRST_INCARNATION = 1;
+
+  /** A fork calls every shard of its parent, so main gets more only as its size or load demands. */
+  private static final int MAIN_SHARDS_MAX = 256;
 
   private final List<NodeRow> nodes;
   private final Rules rules;
@@ -48,22 +53,31 @@ public final class Charter {
     Branch main = Branch.newBuilder().setId(MAIN_ID).setName(MAIN).build();
     update.put(Table.BRANCHES, Integer.toString(MAIN_ID), main);
 
-    cut(update, MAIN_ID, MAIN_ID + 1, rules.getMainShards(), 1);
-    cut(update, MAIN_ID + 1, Integer.MAX_VALUE, rules.getForkShards(), Keys.firstPosition(1));
+    int mainShards = orElse(rules.getMainShards(), Math.min(nodes.size(), MAIN_SHARDS_MAX));
+    int forkShards = orElse(rules.getForkShards(), nodes.size());
+    cut(update, MAIN_ID, MAIN_ID + 1, mainShards, 1);
+    cut(update, MAIN_ID + 1, Integer.MAX_VALUE, forkShards, Keys.firstPosition(1));
     Figure.LAST_SHARD_ID.set(update, shards);
     int size = Groups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
     Groups.put(update, Shard.newBuilder().addAllMembers(place(0, size, Spread.of(nodes, size))));
   }
 
+  private static int orElse(int rule, int fallback) {
+    return rule == 0 ? fallback : rule;
+  }
+
   /** Cuts the layers into equal shards, at multiples of the grain, whose leaders take turns. */
-  private void cut(Catalog.Update update, int fromLayer, int toLayer, int wanted, long grain) {
-    int count = wanted == 0 ? nodes.size() : wanted;
+  private void cut(Catalog.Update update, int fromLayer, int toLayer, int count, long grain) {
     long from = Keys.firstPosition(fromLayer);
     long to = Keys.firstPosition(toLayer);
     long width = (to - from) / count / grain * grain;
     Spread spread = Spread.of(nodes, rules.getReplicas());
+    int stride = Math.max(count, nodes.size());
+    int[] leaders =
+        IntStream.range(0, count).map(i -> (shards + i * stride / count) % nodes.size()).toArray();
+    Arrays.stream(leaders).forEach(leader -> replicas[leader]++);
     for (int i = 0; i < count; i++) {
-      List<Member> members = place(shards % nodes.size(), rules.getReplicas(), spread);
+      List<Member> members = place(leaders[i], rules.getReplicas(), spread);
       Groups.put(
           update,
           Shard.newBuilder()
