@@ -1,5 +1,7 @@
 package org.branchgraph.core.shard;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,10 +19,19 @@ final class Recovery {
   /** Sending a prepare can take this long for each of its bytes, on a slow link. */
   private static final int BYTES_PER_PERIOD = 1 << 20;
 
+  /** A commit is as slow as the slowest of its shards. */
+  private static final int PARTICIPANTS_PER_PERIOD = 32;
+
+  private static final int PARTICIPANTS_PER_TURN = 8;
+
+  /** Unbounded, the calls would make more commits overdue than they settle. */
+  private static final int WIDE_CALLS_MAX = 256;
+
   private final Lane lane;
   private final Outcomes outcomes;
   private final Set<Attempt> underWay = new HashSet<>();
   private Map<Locks.Hold, Integer> periodsWaited = new HashMap<>();
+  private int wideCallsUnderWay;
 
   Recovery(Lane lane, Outcomes outcomes) {
     this.lane = lane;
@@ -30,24 +41,44 @@ final class Recovery {
   /** Followers count the wait too, so that a new leader starts at once. */
   void inspect(List<Replica> replicas) {
     Map<Locks.Hold, Integer> waited = new HashMap<>();
+    List<Prepared> overdue = new ArrayList<>();
     for (Replica replica : replicas) {
       for (ShardState.Undecided each : List.copyOf(replica.state.undecided())) {
         int periods = periodsWaited.getOrDefault(each.hold(), 0) + 1;
         waited.put(each.hold(), periods);
-        int patience = PERIODS_OF_PATIENCE + each.prepared().getSerializedSize() / BYTES_PER_PERIOD;
-        if (replica.isLeader() && periods > patience) {
-          recover(each.prepared());
+        if (replica.isLeader() && periods > patience(each.prepared(), replica.shard().getId())) {
+          overdue.add(each.prepared());
         }
       }
     }
     periodsWaited = waited;
+    // In the same order, all participants would work on the same few wide commits.
+    Collections.shuffle(overdue, lane.random());
+    overdue.forEach(this::recover);
+  }
+
+  /** Whoever recovers asks and tells all participants, so those of a wide commit take turns. */
+  private static int patience(Prepared prepared, int shard) {
+    List<Integer> participants = prepared.getRequest().getParticipantsList();
+    return PERIODS_OF_PATIENCE
+        + prepared.getSerializedSize() / BYTES_PER_PERIOD
+        + participants.size() / PARTICIPANTS_PER_PERIOD
+        + participants.indexOf(shard) / PARTICIPANTS_PER_TURN;
   }
 
   private void recover(Prepared prepared) {
     Attempt attempt = Attempt.of(prepared.getRequest());
-    if (underWay.add(attempt)) {
-      lane.spawn(() -> outcomes.settle(prepared, lane.deadline(TRY_MILLIS)))
-          .onDone(unused -> underWay.remove(attempt));
+    int participants = prepared.getRequest().getParticipantsCount();
+    int wideCalls = participants > PARTICIPANTS_PER_TURN ? participants : 0;
+    if ((wideCalls > 0 && wideCallsUnderWay >= WIDE_CALLS_MAX) || !underWay.add(attempt)) {
+      return;
     }
+    wideCallsUnderWay += wideCalls;
+    lane.spawn(() -> outcomes.settle(prepared, lane.deadline(TRY_MILLIS)))
+        .onDone(
+            unused -> {
+              underWay.remove(attempt);
+              wideCallsUnderWay -= wideCalls;
+            });
   }
 }

@@ -26,6 +26,9 @@ import org.branchgraph.core.shard.Stamped;
  * OUTCOME_UNKNOWN} means that nothing was committed.
  */
 final class Committer {
+  /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
+  private static final int FEW_SHARDS = 32;
+
   private final Gateway gateway;
   private final Router router;
   private final Deadline deadline;
@@ -67,7 +70,8 @@ final class Committer {
     List<Promise<Stamped>> replies = new ArrayList<>(shards.size());
     for (CommitRequest part : parts.values()) {
       int index = replies.size();
-      Deadline patience = router.oneTry(deadline, unanswered, part);
+      Deadline patience =
+          router.oneTry(deadline, unanswered + (shards.size() > FEW_SHARDS ? 2 : 0), part);
       replies.add(
           router.send(leaders.get(index), shards.get(index), ShardCalls.COMMIT, part, patience));
     }
