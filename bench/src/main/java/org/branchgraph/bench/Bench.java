@@ -56,7 +56,7 @@ public final class Bench {
 
   /** Writes the workload's basin to a branch. */
   public static void load(Workload.Graph graph, long seed, Database database, Branch branch) {
-    new Loader(new Basin(graph, seed), branch, new Team(database, "", 0, 1)).load();
+    new Loader(new Basin(graph, seed), database, branch, new Team(database, "", 0, 1)).load();
   }
 
   private Result run() {
@@ -96,7 +96,7 @@ public final class Bench {
     long start = System.nanoTime();
     if (!present) {
       progress.accept(String.format(Locale.ROOT, "Loading %,d entities", basin.size()));
-      new Loader(basin, main, team).load();
+      new Loader(basin, database, main, team).load();
       progress.accept(String.format(Locale.ROOT, "Loaded in %.1f s", Tasks.secondsSince(start)));
     }
     result.put("load_seconds", Tasks.secondsSince(start));

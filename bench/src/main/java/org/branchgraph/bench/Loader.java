@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
 import org.branchgraph.client.Transaction;
 
 /**
@@ -16,6 +19,8 @@ final class Loader {
   private static final int WIDTH = 32;
   private static final int COMMIT_BYTES = 1 << 20;
   private static final int COMMIT_EDITS = 2_000;
+  private static final int SHARDS_PER_BULK = 24;
+  private static final int BULK_MAX = 8;
   private static final int TRIBUTARIES_PER_TASK = 16;
   private static final int ENTITIES_PER_TASK = 128 * Basin.GARBAGE_GROUP;
 
@@ -23,10 +28,30 @@ final class Loader {
   private final Branch branch;
   private final Team team;
 
-  Loader(Basin basin, Branch branch, Team team) {
+  /** A commit costs something on each shard that it touches, so more shards get larger commits. */
+  private final int bulk;
+
+  private final int width;
+
+  Loader(Basin basin, Database database, Branch branch, Team team) {
     this.basin = basin;
     this.branch = branch;
     this.team = team;
+    int shards = countShards(database, branch);
+    bulk = Math.clamp(shards / SHARDS_PER_BULK, 1, BULK_MAX);
+    width = Math.clamp(shards / 2 / team.size(), WIDTH / bulk, WIDTH);
+  }
+
+  private static int countShards(Database database, Branch branch) {
+    long from = (long) branch.info().getId() << Integer.SIZE;
+    long to = from + (1L << Integer.SIZE);
+    var all = StatusQuery.getDefaultInstance();
+    return (int)
+        Patience.get(() -> database.call(ClusterGrpc.getGetStatusMethod(), all))
+            .getShardsList()
+            .stream()
+            .filter(shard -> shard.getFrom() < to && shard.getTo() > from)
+            .count();
   }
 
   void load() {
@@ -48,11 +73,12 @@ final class Loader {
   }
 
   /** Does this process's share of the tasks that a range of entities is cut into. */
-  private void share(int from, int to, int perTask, int group, Step step) {
+  private void share(int from, int to, int perSmallTask, int group, Step step) {
+    int perTask = perSmallTask * bulk;
     int tasks = Math.ceilDiv(to - from, perTask);
     Tasks.forEach(
         tasks,
-        WIDTH,
+        width,
         task -> {
           if (team.owns(task)) {
             int first = from + task * perTask;
@@ -67,7 +93,7 @@ final class Loader {
       var commit = new Commit();
       do {
         step.add(entity++, commit);
-      } while (entity < to && !(commit.isFull() && (entity - from) % group == 0));
+      } while (entity < to && !(commit.isFull(bulk) && (entity - from) % group == 0));
       Patience.commit(branch, commit::applyTo);
     }
   }
@@ -111,8 +137,9 @@ final class Loader {
           tx -> tx.link(Basin.id(source), type, Basin.id(target), Integer.toString(key), Map.of()));
     }
 
-    boolean isFull() {
-      return bytes >= COMMIT_BYTES || creates.size() + links.size() >= COMMIT_EDITS;
+    boolean isFull(int bulk) {
+      return bytes >= (long) bulk * COMMIT_BYTES
+          || creates.size() + links.size() >= bulk * COMMIT_EDITS;
     }
 
     void applyTo(Transaction tx) {
