@@ -176,8 +176,7 @@ public final class Bench {
   private static long countPresent(Branch branch, List<String> ids) {
     return Patience.get(
         () -> {
-          try (Transaction tx =
-              branch.transactionAt(Patience.read(branch, Transaction::snapshot))) {
+          try (Transaction tx = branch.transactionAt(branch.latestStamp())) {
             return tx.getMany(ids, false).stream().filter(Optional::isPresent).count();
           }
         });

@@ -96,16 +96,16 @@ public final class Revivals {
     Patience.commit(branch, ring::detach);
     Supplier<Standing> detached =
         () -> System.nanoTime() < youngUntil ? Standing.YOUNG : Standing.GARBAGE;
-    int kind = random.nextInt(6);
-    // Mostly just after retention, when a sweep is under way. A fork of the past must come before.
-    double wait = kind == 0 ? random.nextDouble(0.5, 1.1) : random.nextDouble(0.8, 1.6);
+    int kind = random.nextInt(7);
+    // Mostly after retention, as sweeps come and wait. A fork of the past must come before.
+    double wait = kind == 0 ? random.nextDouble(0.5, 1.1) : random.nextDouble(0.8, 2.5);
     Tasks.sleep(Duration.ofNanos((long) (retention.toNanos() * wait)));
     census(placed, detached);
     switch (kind) {
       case 0 -> inFork(placed, attachedAt, fork -> true);
       case 1 -> inFork(placed, 0, fork -> link(fork, random));
       case 2 -> abandoned.add(placed);
-      case 3 -> (hold(placed, random) ? revived : abandoned).add(placed);
+      case 3, 4 -> (hold(placed, random) ? revived : abandoned).add(placed);
       default -> (link(placed, random) ? revived : abandoned).add(placed);
     }
   }
@@ -126,14 +126,14 @@ public final class Revivals {
   /** Reads one member, lets passes go by, and links another. The whole ring must have waited. */
   private boolean hold(Placed placed, SplittableRandom random) {
     Ring ring = placed.ring;
+    long found = ring.records();
     try (Transaction tx = placed.branch.transaction(isolation(random))) {
       if (tx.get(ring.member(random.nextInt(ring.size()))).isEmpty()) {
         return false;
       }
-      Tasks.sleep(Duration.ofMillis(random.nextLong(retention.toMillis() / 2)));
-      if (random.nextBoolean()) {
-        record(placed, Standing.HELD, ring.countRecords(tx));
-      }
+      Tasks.sleep(Duration.ofMillis(random.nextLong(retention.toMillis() * 3 / 2)));
+      // From outside, since the transaction's own snapshot would show the ring even once swept.
+      found = count(placed);
       ring.attach(tx, random.nextInt(ring.size()));
       if (Patience.settle(tx).isEmpty()) {
         return false;
@@ -141,9 +141,13 @@ public final class Revivals {
     } catch (NotFoundException swept) {
       record(placed, Standing.HELD, 0);
       return false;
-    } catch (UnavailableException | ConflictException | ExpiredException refused) {
+    } catch (ConflictException e) {
+      record(placed, Standing.HELD, found);
+      return false;
+    } catch (UnavailableException | ExpiredException lostItsHold) {
       return false;
     }
+    record(placed, Standing.HELD, found);
     census(placed, () -> Standing.REACHABLE);
     return true;
   }
@@ -164,20 +168,22 @@ public final class Revivals {
     }
   }
 
-  /** Counts in a snapshot of the past, which unlike other reads holds nothing back. */
   private long census(Placed placed, Supplier<Standing> standing) {
-    long found =
-        Patience.get(
-            () -> {
-              long now = Patience.read(placed.branch, Transaction::snapshot);
-              try (Transaction tx = placed.branch.transactionAt(now)) {
-                return placed.ring.countRecords(tx);
-              } catch (ExpiredException stalled) {
-                throw new UnavailableException("a fault outlasted retention: " + stalled);
-              }
-            });
+    long found = count(placed);
     record(placed, standing.get(), found);
     return found;
+  }
+
+  /** Counts in a snapshot of the past, which unlike other reads holds nothing back. */
+  private static long count(Placed placed) {
+    return Patience.get(
+        () -> {
+          try (Transaction tx = placed.branch.transactionAt(placed.branch.latestStamp())) {
+            return placed.ring.countRecords(tx);
+          } catch (ExpiredException stalled) {
+            throw new UnavailableException("a fault outlasted retention: " + stalled);
+          }
+        });
   }
 
   private void record(Placed placed, Standing standing, long found) {
