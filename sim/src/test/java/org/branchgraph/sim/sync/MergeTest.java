@@ -162,6 +162,13 @@ class MergeTest {
                   site.cluster,
                   Set.of(Nemesis.Fault.CRASH, Nemesis.Fault.DELAY, Nemesis.Fault.SPLIT),
                   150);
+          // These faults seldom leave a majority, so progress can be demanded only once they end.
+          var storm =
+              site.world.start(
+                  () -> {
+                    site.world.sleep(20_000);
+                    nemesis.stop();
+                  });
           var editing =
               site.world.start(
                   () ->
@@ -177,7 +184,7 @@ class MergeTest {
             assertThat(wet).isIn(20L, merged ? 20L : 0L);
           }
           editing.await();
-          nemesis.stop();
+          storm.await();
           assertThat(main.<Long>read(tx -> tx.number("r3", "count"))).isEqualTo(20);
         });
   }
