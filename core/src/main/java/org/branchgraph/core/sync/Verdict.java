@@ -17,7 +17,7 @@ sealed interface Verdict {
   /** The mirror's name belongs to something else. */
   record Clash(String reason) implements Verdict {}
 
-  /** The mirror has moved past its base. */
+  /** The mirror has moved past its base, and no copy holds that stamp. */
   record Overtaken(String reason) implements Verdict {}
 
   /** Its base is not there yet. */
@@ -54,13 +54,15 @@ sealed interface Verdict {
       return new Found(null);
     }
     boolean sameBranch = mirror != null && mirror.copy().getSource().equals(run.getBranch());
-    if (mirror != null && sameBranch && Runs.continues(run) && mirror.last() > run.getBaseStamp()) {
+    Verdict verdict = onBase(catalog, origin, run, sameBranch ? mirror : null);
+    boolean baseMissing = verdict instanceof Early && Runs.continues(run);
+    if (baseMissing && mirror != null && sameBranch && mirror.last() > run.getBaseStamp()) {
       return new Overtaken(
-          ("'%s' is at stamp %d, past this set's base %d, so the set may lack deletions; export"
-                  + " again with --since %2$d")
+          ("'%s' is at stamp %d, and does not hold this set's base %d; export again with"
+                  + " --since %2$d")
               .formatted(name, mirror.last(), run.getBaseStamp()));
     }
-    return onBase(catalog, origin, run, sameBranch ? mirror : null);
+    return verdict;
   }
 
   private static Verdict onBase(

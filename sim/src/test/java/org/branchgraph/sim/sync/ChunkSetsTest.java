@@ -119,7 +119,7 @@ class ChunkSetsTest {
   }
 
   @Test
-  void earlyRunIsSpooledAndPublishedRunIgnoredAndRunWithAPassedBaseRefused() {
+  void earlyRunIsSpooledAndPublishedRunIgnoredAndRunWithAPassedBaseBuiltOnThatBase() {
     Pair.play(
         2,
         pair -> {
@@ -135,6 +135,23 @@ class ChunkSetsTest {
           assertThat(pair.apply(first.chunks())).isEmpty();
           assertThat(pair.apply(first.chunks())).isEmpty();
           assertThat(pair.target.graph("origin/main")).isEqualTo(second);
+          assertThat(pair.apply(lacksTheDeletion.chunks())).isEmpty();
+          assertThat(pair.target.graph("origin/main")).isEqualTo(pair.source.graph("main"));
+        });
+  }
+
+  @Test
+  void runWhoseBaseTheMirrorSkippedIsRefused() {
+    Pair.play(
+        2,
+        pair -> {
+          long skipped = pair.export(0, 0, "main").stamp();
+          pair.source.populate("main", "r", 5);
+          Graph second = pair.source.graph("main");
+          assertThat(pair.apply(pair.export(0, 0, "main").chunks())).isEmpty();
+          pair.source.remove("main", "r2");
+
+          Pair.Export lacksTheDeletion = pair.export(skipped, 4, "main");
           assertThat(pair.apply(lacksTheDeletion.chunks())).containsExactly(State.REFUSED);
           assertThat(pair.target.graph("origin/main")).isEqualTo(second);
         });
