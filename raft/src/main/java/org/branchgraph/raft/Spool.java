@@ -13,13 +13,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
+import org.branchgraph.core.net.Network;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.raft.format.Chunk;
 import org.branchgraph.raft.format.MemberState;
 import org.branchgraph.raft.wal.Disk;
-import org.branchgraph.transport.Transport;
 
 /**
  * A received snapshot on its way into the store: a file of {@code length(4) crc(4) chunk}. The
@@ -126,7 +126,7 @@ final class Spool {
   private Chunk read(FileChannel file) throws IOException {
     ByteBuffer header = Disk.read(file, file.position(), HEADER_BYTES);
     int length = header.limit() == HEADER_BYTES ? header.getInt() : 0;
-    if (length > 0 && length <= Transport.FRAME_BYTES_MAX) {
+    if (length > 0 && length <= Network.FRAME_BYTES_MAX) {
       ByteBuffer bytes = Disk.read(file, file.position() + HEADER_BYTES, length);
       if (header.getInt() == Disk.checksum(bytes.array(), 0, bytes.limit())) {
         file.position(file.position() + HEADER_BYTES + length);

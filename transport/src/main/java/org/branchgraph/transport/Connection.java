@@ -18,9 +18,11 @@ import org.slf4j.LoggerFactory;
 final class Connection extends SimpleChannelInboundHandler<byte[]> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final RateLimiter WARNINGS = RateLimiter.create(0.1);
+  private static final long QUEUED_BYTES_MAX =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final Function<Traffic, Links> links;
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox = new Outbox(QUEUED_BYTES_MAX);
   private final long bornNanos = System.nanoTime();
   private volatile @Nullable Channel channel;
 

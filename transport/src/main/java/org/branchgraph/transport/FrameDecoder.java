@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
 import java.util.List;
+import org.branchgraph.core.net.Network;
 import org.jspecify.annotations.Nullable;
 
 /** Copies each frame into its array as it arrives, so that a large one is never held twice. */
@@ -20,7 +21,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         return;
       }
       int length = in.readInt();
-      if (length < 0 || length > Transport.FRAME_BYTES_MAX) {
+      if (length < 0 || length > Network.FRAME_BYTES_MAX) {
         in.skipBytes(in.readableBytes());
         throw new ProtocolException("the peer announced a frame of " + length + " bytes");
       }

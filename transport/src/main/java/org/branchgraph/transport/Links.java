@@ -41,7 +41,7 @@ final class Links implements Network {
   @Override
   public void send(String node, byte[] frame) {
     Preconditions.checkArgument(
-        frame.length <= Transport.FRAME_BYTES_MAX, "a frame of %s bytes", frame.length);
+        frame.length <= FRAME_BYTES_MAX, "a frame of %s bytes", frame.length);
     try {
       Connection connection = connections.get(node);
       if (connection == null) {

@@ -5,25 +5,38 @@ import io.netty.channel.Channel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The frames waiting for one connection. All that gather before its loop's turn share a write. */
 final class Outbox {
-  private static final long QUEUED_BYTES_MAX =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   private static final int WRITE_BYTES_MAX = 128 << 10;
 
+  private final long queuedBytesMax;
   private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainDue = new AtomicBoolean();
   private volatile @Nullable Channel channel;
   private int headBytesWritten = -1;
 
+  /**
+   * Not counted against the bound, or one large commit would make all that follows it be dropped.
+   */
+  private final AtomicInteger largestFrameBytes = new AtomicInteger();
+
+  Outbox(long queuedBytesMax) {
+    this.queuedBytesMax = queuedBytesMax;
+  }
+
   /** Returns false, and drops the frame, if too much is waiting already. */
   boolean offer(byte[] frame) {
-    if (queuedBytes.get() > QUEUED_BYTES_MAX) {
+    if (queuedBytes.get() - largestFrameBytes.get() > queuedBytesMax) {
       return false;
+    }
+    if (frame.length > largestFrameBytes.get()) {
+      largestFrameBytes.accumulateAndGet(frame.length, Math::max);
     }
     queuedBytes.addAndGet(Integer.BYTES + frame.length);
     frames.add(frame);
@@ -71,7 +84,7 @@ final class Outbox {
       if (headBytesWritten < head.length) {
         return;
       }
-      frames.remove();
+      largestFrameBytes.compareAndSet(frames.remove().length, 0);
       headBytesWritten = -1;
     }
   }

@@ -33,7 +33,7 @@ import org.branchgraph.core.runtime.Invariants;
 
 /** A node's sockets to its peers. */
 public final class Transport implements Closeable {
-  public static final int FRAME_BYTES_MAX = 128 << 20;
+  
 
   /** Shorter than the kernel's first retry, so that a healed partition is crossed within it. */
   private static final int CONNECT_TIMEOUT_MILLIS = 800;

@@ -140,6 +140,15 @@ class TransportTest {
   }
 
   @Test
+  void oneFrameLargerThanTheQueueDoesNotCrowdOutTheNext() {
+    Outbox outbox = new Outbox(100);
+
+    assertThat(outbox.offer(new byte[1000])).isTrue();
+    assertThat(outbox.offer(new byte[200])).isTrue();
+    assertThat(outbox.offer(new byte[1])).isFalse();
+  }
+
+  @Test
   void anUnknownWireVersionIsRefused() {
     byte[] hello = new Hello(Traffic.LOG, "a:1").toFrame();
     hello[1]++;

@@ -2,6 +2,9 @@ package org.branchgraph.core.net;
 
 /** Carries frames between nodes. A frame may be lost, but never arrives twice. Thread-safe. */
 public interface Network {
+  /** Room for the largest merge, and for a transaction of links, each of which is written twice. */
+  int FRAME_BYTES_MAX = 1 << 30;
+
   /** This node's peer address, {@code host:port}. */
   String self();
 

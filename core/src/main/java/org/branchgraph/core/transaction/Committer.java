@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.INTERNAL;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
@@ -11,6 +12,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
@@ -28,6 +30,10 @@ import org.branchgraph.core.shard.Stamped;
 final class Committer {
   /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
   private static final int FEW_SHARDS = 32;
+
+  /** A replica holds a commit more than four times over on its way into the store. */
+  private static final long PART_BYTES_MAX =
+      Math.min(Network.FRAME_BYTES_MAX / 2, Runtime.getRuntime().maxMemory() / 4);
 
   private final Gateway gateway;
   private final Router router;
@@ -57,6 +63,7 @@ final class Committer {
   }
 
   private long attempt(Map<Integer, CommitRequest> parts) {
+    parts.values().forEach(Committer::requireSmallEnough);
     List<Integer> shards = List.copyOf(parts.keySet());
     // Send nothing until every shard has a leader, so that a minority's refusal is certain.
     List<String> leaders = new ArrayList<>(shards.size());
@@ -77,6 +84,14 @@ final class Committer {
     }
     CommitRequest any = parts.values().iterator().next();
     return conclude(new Attempt(any.getId(), any.getAttempt()), shards, replies);
+  }
+
+  private static void requireSmallEnough(CommitRequest part) {
+    if (part.getSerializedSize() > PART_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "the commit writes %d MiB to one shard, and nodes with this heap can take %d; split it"
+              .formatted(part.getSerializedSize() >> 20, PART_BYTES_MAX >> 20));
+    }
   }
 
   private long conclude(Attempt attempt, List<Integer> shards, List<Promise<Stamped>> replies) {
