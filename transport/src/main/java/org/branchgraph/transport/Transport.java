@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -26,6 +27,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.branchgraph.core.net.Network;
@@ -33,7 +37,6 @@ import org.branchgraph.core.runtime.Invariants;
 
 /** A node's sockets to its peers. */
 public final class Transport implements Closeable {
-  
 
   /** Shorter than the kernel's first retry, so that a healed partition is crossed within it. */
   private static final int CONNECT_TIMEOUT_MILLIS = 800;
@@ -50,14 +53,20 @@ public final class Transport implements Closeable {
   private final InetSocketAddress address;
   private final Certificates certificates;
   private final EventLoopGroup loops;
+  private final Executor lookups =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
   private final Map<Traffic, Links> links = new EnumMap<>(Traffic.class);
 
   /** Listens on the node's peer address, {@code host:port}. */
   public Transport(String self, Certificates certificates) throws IOException {
+    if (!Epoll.isAvailable()) {
+      throw new IOException(
+          "a node needs Linux on x86-64, and a temporary folder that may hold native code: "
+              + Epoll.unavailabilityCause());
+    }
     this.self = self;
     this.certificates = certificates;
-    HostAndPort parsed = HostAndPort.fromString(self);
-    address = new InetSocketAddress(parsed.getHost(), parsed.getPort());
+    address = resolve(self);
     for (Traffic traffic : Traffic.values()) {
       links.put(traffic, new Links(this, traffic));
     }
@@ -112,18 +121,29 @@ public final class Transport implements Closeable {
 
   void dial(String node, Connection connection, long pauseMillis, Runnable refused) {
     EventLoop loop = loops.next();
-    loop.schedule(() -> connect(loop, node, connection, refused), pauseMillis, MILLISECONDS);
+    // A slow name server must not hold up the loop, and with it every group's heartbeats.
+    Runnable attempt =
+        () ->
+            CompletableFuture.supplyAsync(() -> resolve(node), lookups)
+                .whenCompleteAsync(
+                    (remote, malformed) -> {
+                      if (malformed != null || remote.isUnresolved()) {
+                        refused.run();
+                      } else {
+                        connect(loop, remote, connection, refused);
+                      }
+                    },
+                    loop);
+    loop.schedule(attempt, pauseMillis, MILLISECONDS);
   }
 
-  private void connect(EventLoop loop, String node, Connection connection, Runnable refused) {
-    InetSocketAddress remote;
-    try {
-      HostAndPort parsed = HostAndPort.fromString(node);
-      remote = InetSocketAddress.createUnresolved(parsed.getHost(), parsed.getPort());
-    } catch (IllegalArgumentException | IllegalStateException noAddress) {
-      refused.run();
-      return;
-    }
+  private static InetSocketAddress resolve(String node) {
+    HostAndPort parsed = HostAndPort.fromString(node);
+    return new InetSocketAddress(parsed.getHost(), parsed.getPort());
+  }
+
+  private void connect(
+      EventLoop loop, InetSocketAddress remote, Connection connection, Runnable refused) {
     new Bootstrap()
         .group(loop)
         .channel(EpollSocketChannel.class)
