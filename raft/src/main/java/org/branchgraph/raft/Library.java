@@ -69,6 +69,7 @@ final class Library {
   /** Call it before any class of the library is loaded. */
   static void configure() {
     SYSTEM_DEFAULTS.forEach(System.getProperties()::putIfAbsent);
+ SignalGuard.initialize(NodeImpl.class);
   }
 
   /** For the plugins, which the library creates without saying for whom. */
