@@ -33,6 +33,7 @@ final class Library {
   static final int ELECTION_TIMEOUT_MILLIS = 1000;
   static final int BEAT_MILLIS = ELECTION_TIMEOUT_MILLIS / 4;
   static final int RING_SLOTS = 256;
+  private static final int PATIENT_LEASE_MILLIS = 3 * ELECTION_TIMEOUT_MILLIS;
   private static final int APPENDS_IN_FLIGHT_MAX = 16;
   private static final int CATCH_UP_MARGIN_ENTRIES = 64;
   private static final int HOUR_MILLIS = 3_600_000;
@@ -69,7 +70,7 @@ final class Library {
   /** Call it before any class of the library is loaded. */
   static void configure() {
     SYSTEM_DEFAULTS.forEach(System.getProperties()::putIfAbsent);
- SignalGuard.initialize(NodeImpl.class);
+    SignalGuard.initialize(NodeImpl.class);
   }
 
   /** For the plugins, which the library creates without saying for whom. */
@@ -114,7 +115,7 @@ final class Library {
   }
 
   private static NodeOptions options(GroupMember member) {
-    NodeOptions options = new NodeOptions();
+    NodeOptions options = new PatientOptions(member.vouching());
     options.setFsm(member.applier());
     options.setServiceFactory(new Storage(member));
     options.setSnapshotUri("store");
@@ -135,6 +136,24 @@ final class Library {
     // Elections has the real delays. What is left of this is how often an unused thread wakes.
     raft.setMaxElectionDelayMs(HOUR_MILLIS);
     return options;
+  }
+
+  /**
+   * The library deposes a leader whose heartbeats are answered late. On an overloaded machine its
+   * successor would fare no better, so one that still hears from a majority gets longer. No read
+   * depends on this lease.
+   */
+  private static final class PatientOptions extends NodeOptions {
+    private final Vouching vouching;
+
+    PatientOptions(Vouching vouching) {
+      this.vouching = vouching;
+    }
+
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+      return vouching.hearsMajority() ? PATIENT_LEASE_MILLIS : super.getLeaderLeaseTimeoutMs();
+    }
   }
 
   /** Runs the library's odd jobs, above all sending new entries, where the sockets are. */

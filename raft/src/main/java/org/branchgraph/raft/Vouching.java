@@ -72,9 +72,14 @@ final class Vouching {
   }
 
   boolean isAnyMemberAbsent() {
-    long now = System.nanoTime();
-    return member.others().stream()
-        .anyMatch(other -> now - lastHeardNanos.getOrDefault(other, openedNanos) > ABSENCE_NANOS);
+    return member.others().stream().anyMatch(other -> silenceNanos(other) > ABSENCE_NANOS);
+  }
+
+  /** Whether anything at all, however late, has just come from enough members to make a quorum. */
+  boolean hearsMajority() {
+    List<Member> others = member.others();
+    return isMajority(
+        others.stream().filter(each -> silenceNanos(each) < NEWS_NANOS).count(), others);
   }
 
   /** Asks those who have not answered yet. */
@@ -105,6 +110,15 @@ final class Vouching {
     }
   }
 
+  private long silenceNanos(Member other) {
+    return System.nanoTime() - lastHeardNanos.getOrDefault(other, openedNanos);
+  }
+
+  /** Together with this member. */
+  private static boolean isMajority(long count, List<Member> others) {
+    return count >= (others.size() + 1) / 2;
+  }
+
   private boolean hasAnswered(Member other) {
     return lastHeardNanos.containsKey(other);
   }
@@ -115,7 +129,7 @@ final class Vouching {
       return;
     }
     List<Member> others = member.others();
-    boolean majority = lastHeardNanos.size() >= (others.size() + 1) / 2;
+    boolean majority = isMajority(lastHeardNanos.size(), others);
     boolean allInReach =
         others.stream()
             .allMatch(other -> hasAnswered(other) || unreachable.contains(other.getNode()));
