@@ -37,7 +37,9 @@ final class RaftLog implements ReplicatedLog {
 
   @Override
   public void propose(long term, byte[] entry) {
-    member.proposals().propose(term, entry);
+    if (!member.machine().released()) {
+      member.proposals().propose(term, entry);
+    }
   }
 
   @Override

@@ -63,7 +63,7 @@ final class SnapshotUpload {
   private Chunk begin(StateMachine machine) {
     List<KeyRange> ranges = machine.ranges();
     for (KeyRange range : ranges) {
-      scans.add(new Scan(range.column(), member.host().store().scan(range)));
+      scans.add(new Scan(range.column(), member.host().store().scanOnce(range)));
     }
     return Chunk.newBuilder()
         .addAllRanges(Ranges.encode(ranges))
