@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
@@ -15,12 +16,16 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -122,6 +127,16 @@ class GrpcServerTest {
   }
 
   @Test
+  void closesASessionWhoseMessageCannotBeParsed() throws Exception {
+    var garbling = new Garbling();
+    var method = TransactionsGrpc.getSessionMethod().toBuilder(garbling, garbling).build();
+    var session = ClientCalls.blockingBidiStreamingCall(with(TOKEN), method, CallOptions.DEFAULT);
+    session.write("");
+    assertThatThrownBy(session::read).isInstanceOf(StatusException.class);
+    assertThat(streamClosed.await(30, SECONDS)).isTrue();
+  }
+
+  @Test
   void reportsHealthToAnyone() {
     var health = HealthGrpc.newBlockingStub(channel);
     var request = HealthCheckRequest.getDefaultInstance();
@@ -144,6 +159,18 @@ class GrpcServerTest {
 
   private static Metadata.Key<String> key(String name) {
     return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  private static final class Garbling implements MethodDescriptor.Marshaller<String> {
+    @Override
+    public InputStream stream(String ignored) {
+      return new ByteArrayInputStream(new byte[] {-1, -1, -1});
+    }
+
+    @Override
+    public String parse(InputStream ignored) {
+      return "";
+    }
   }
 
   private final class Echo implements Frontend {

@@ -81,6 +81,12 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
     lane.execute(() -> close(Status.CANCELLED, new Metadata()));
   }
 
+  /** gRPC ends a call this way too when it could not parse a message. */
+  @Override
+  public final void onComplete() {
+    onCancel();
+  }
+
   private void close(Status status, Metadata trailers) {
     if (!over) {
       over = true;
