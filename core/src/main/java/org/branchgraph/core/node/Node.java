@@ -23,6 +23,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.TraversalMemory;
 import org.branchgraph.core.view.InheritedCache;
 
 /** One node. Make it while its lanes are idle; after that, any thread may call its methods. */
@@ -36,6 +37,8 @@ public final class Node {
   private final CatalogService catalog;
   private final ClusterClock clock;
   private final Membership membership;
+  private final TraversalMemory traversalMemory =
+      new TraversalMemory(Runtime.getRuntime().maxMemory() / 3);
   private final List<Entrance> entrances = new ArrayList<>();
   private final List<Gatekeeper.Gate> gates = new ArrayList<>();
 
@@ -60,7 +63,7 @@ public final class Node {
     Lane lane = rpc.lane();
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access);
-    Gateway gateway = new Gateway(rpc, access, clock, router, cache);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache, traversalMemory);
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

@@ -17,10 +17,14 @@ final class Admission {
 
   /** Only new transactions are turned away, so that work already begun is not wasted. */
   void beginTransaction() {
+    requireRoom();
+    transactions++;
+  }
+
+  void requireRoom() {
     if (requests > REQUESTS_MAX || transactions >= TRANSACTIONS_MAX) {
       throw UNAVAILABLE.because("this node is overloaded; try again later");
     }
-    transactions++;
   }
 
   void buffer(long bytes) {

@@ -19,16 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of one client's transaction, within that client's rights and limits. */
 final class ClientTransaction {
-  private static final int TRAVERSALS_MAX = 1000;
+  
 
   final long beganNanos;
 
   private final Gateway gateway;
   private final Caller caller;
+ private final Traversals traversals;
   private @Nullable Transaction transaction;
   private @Nullable GraphReader reader;
-  private final Map<Long, Traversal> traversals = new HashMap<>();
-  private long lastTraversal;
+  
   private int edits;
   private long bytes;
   private boolean busy;
@@ -37,6 +37,7 @@ final class ClientTransaction {
   ClientTransaction(Gateway gateway, Caller caller) {
     this.gateway = gateway;
     this.caller = caller;
+ traversals = new Traversals(gateway.traversalMemory);
     beganNanos = gateway.lane().nanos();
     gateway.admission.beginTransaction();
   }
@@ -77,6 +78,7 @@ final class ClientTransaction {
   private void releaseIfIdle() {
     if (over && !busy) {
       gateway.admission.endTransaction(bytes);
+ traversals.close();
       if (transaction != null) {
         gateway.transactions().end(transaction);
       }
@@ -128,7 +130,7 @@ final class ClientTransaction {
         complete = reply.getLinks().getCursor().isEmpty();
       }
       case TRAVERSE -> {
-        reply.setIds(traverse(open, request.getTraverse()));
+        reply.setIds(traversals.next(reader(open), request.getTraverse(), open.deadline()));
         complete = reply.getIds().getCursor() == 0;
       }
       case COMMIT -> {
@@ -154,24 +156,6 @@ final class ClientTransaction {
       gateway.views().requirePast(id.getSent());
     }
     return Committed.newBuilder().setStamp(open.commit(id)).build();
-  }
-
-  private IdPage traverse(Transaction open, Traverse query) {
-    long cursor = query.getCursor() == 0 ? ++lastTraversal : query.getCursor();
-    Traversal traversal =
-        query.getCursor() == 0 ? new Traversal(reader(open), query) : traversals.remove(cursor);
-    if (traversal == null) {
-      throw INVALID_ARGUMENT.because("the cursor belongs to no traversal of this transaction");
-    }
-    IdPage.Builder page = traversal.next(open.deadline());
-    if (traversal.isDone()) {
-      return page.build();
-    } else if (traversals.size() >= TRAVERSALS_MAX) {
-      throw INVALID_ARGUMENT.because(
-          "a transaction may have " + TRAVERSALS_MAX + " unfinished traversals; give them a limit");
-    }
-    traversals.put(cursor, traversal);
-    return page.setCursor(cursor).build();
   }
 
   private GraphReader reader(Transaction open) {

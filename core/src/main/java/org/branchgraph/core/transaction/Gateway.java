@@ -22,6 +22,7 @@ public final class Gateway {
 
   final Outcomes outcomes;
   final Fallbacks fallbacks;
+  final TraversalMemory traversalMemory;
   final Admission admission = new Admission();
   final Set<Session> sessions = new LinkedHashSet<>();
 
@@ -34,8 +35,15 @@ public final class Gateway {
   private final Transactions transactions;
   private boolean draining;
 
-  public Gateway(Rpc rpc, Catalog catalog, Clock clock, Router router, InheritedCache cache) {
+  public Gateway(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      InheritedCache cache,
+      TraversalMemory traversalMemory) {
     this.rpc = rpc;
+    this.traversalMemory = traversalMemory;
     this.catalog = catalog;
     this.clock = clock;
     this.router = router;

@@ -141,7 +141,8 @@ public final class Session {
 
   private Committed resolve(Resolve resolve, Deadline deadline) {
     caller.require(Caller.Role.WRITER);
-    Limits.checkId(resolve.getAnchor());
+    gateway.admission.requireRoom();
+ Limits.checkId(resolve.getAnchor());
     gateway.views().requirePast(resolve.getId().getSent());
     int layer = resolve.getBranch();
     if (gateway.catalog().view().branch(layer) == null

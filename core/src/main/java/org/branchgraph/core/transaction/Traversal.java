@@ -1,7 +1,5 @@
 package org.branchgraph.core.transaction;
 
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,22 +18,27 @@ import org.branchgraph.core.runtime.Deadline;
 
 /** A breadth-first walk along links, which reads many entities of a level at once. */
 final class Traversal {
-  private static final int BYTES_PER_ID = 400;
-  private static final long IDS_MAX = Runtime.getRuntime().maxMemory() / BYTES_PER_ID;
+  /** An id is held as text, and in both bounds of its span. */
+  private static final int BYTES_PER_CHARACTER = 3;
+
+  private static final int OVERHEAD_BYTES_PER_ID = 150;
 
   private final GraphReader reader;
   private final Traverse query;
+  private final TraversalMemory memory;
   private final long limit;
   private final Set<String> seen = new HashSet<>();
   private final Deque<Span> level = new ArrayDeque<>();
   private final List<String> nextLevel = new ArrayList<>();
   private long depth;
+  private long heldBytes;
 
-  Traversal(GraphReader reader, Traverse query) {
+  Traversal(GraphReader reader, Traverse query, TraversalMemory memory) {
     Limits.checkId(query.getStart());
     Limits.checkName("link type", query.getType());
     this.reader = reader;
     this.query = query;
+    this.memory = memory;
     limit = query.getLimit() <= 0 ? Long.MAX_VALUE : query.getLimit();
     seen.add(query.getStart());
     nextLevel.add(query.getStart());
@@ -62,6 +65,10 @@ final class Traversal {
     return page;
   }
 
+  void close() {
+    memory.giveBack(heldBytes);
+  }
+
   private void step(IdPage.Builder found) {
     // No more entities are read than could still be needed.
     int wanted = (int) Math.min(limit - reached(), GraphReader.PAGE_RECORDS);
@@ -70,12 +77,14 @@ final class Traversal {
       spans.add(level.remove());
     }
     List<Page> pages = reader.linkPages(spans, query.getIncoming(), wanted);
+    long bytes = 0;
     for (int i = 0; i < spans.size(); i++) {
       for (Version link : pages.get(i).getVersionsList()) {
         String id = Keys.rest(link.getKey()).get(1);
         if (reached() < limit && seen.add(id)) {
           found.addIds(id);
           nextLevel.add(id);
+          bytes += OVERHEAD_BYTES_PER_ID + (long) BYTES_PER_CHARACTER * id.length();
         }
       }
       Span rest = Spans.after(spans.get(i), pages.get(i));
@@ -83,11 +92,8 @@ final class Traversal {
         level.add(rest);
       }
     }
-    if (seen.size() > IDS_MAX) {
-      throw INVALID_ARGUMENT.because(
-          "the traversal reaches more than the %d entities that this node has memory for; narrow it by type or depth"
-              .formatted(IDS_MAX));
-    }
+    memory.take(heldBytes, bytes);
+    heldBytes += bytes;
   }
 
   private void descend() {
