@@ -30,7 +30,7 @@ final class ChunkFiles {
   private static final String SUFFIX = ".chunk";
   private static final Pattern ORDER = Pattern.compile("(\\d{3})-(\\d{19})-.*");
   private static final int NAME_CHARACTERS_MAX = 60;
-  private static final long FILE_BYTES_MAX = 64 << 20;
+  private static final long FILE_BYTES_MAX = 90 << 20;
   private static final long BATCH_BYTES = 256 << 10;
   private static final int BATCH_FILES_MAX = 128;
 

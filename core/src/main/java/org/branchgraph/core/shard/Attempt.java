@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.UnknownFieldSet;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.runtime.Stamps;
 
@@ -13,6 +14,16 @@ public record Attempt(CommitId id, int number) {
 
   static Attempt of(CommitRequest request) {
     return new Attempt(request.getId(), request.getAttempt());
+  }
+
+  /**
+   * For an id from a client. It goes into log entries, which every replica must be able to parse,
+   * and its refusal is found by equality.
+   */
+  public static CommitId withoutUnknownFields(CommitId id) {
+    return id.getUnknownFields().isEmpty()
+        ? id
+        : id.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
   }
 
   /** With stamp 0, the decision to abort. */

@@ -2,33 +2,29 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import java.util.HashMap;
-import java.util.Map;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entities;
-import org.branchgraph.api.IdPage;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
-import org.branchgraph.api.Traverse;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.Attempt;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of one client's transaction, within that client's rights and limits. */
 final class ClientTransaction {
-  
 
   final long beganNanos;
 
   private final Gateway gateway;
   private final Caller caller;
- private final Traversals traversals;
+  private final Traversals traversals;
   private @Nullable Transaction transaction;
   private @Nullable GraphReader reader;
-  
+
   private int edits;
   private long bytes;
   private boolean busy;
@@ -37,7 +33,7 @@ final class ClientTransaction {
   ClientTransaction(Gateway gateway, Caller caller) {
     this.gateway = gateway;
     this.caller = caller;
- traversals = new Traversals(gateway.traversalMemory);
+    traversals = new Traversals(gateway.traversalMemory);
     beganNanos = gateway.lane().nanos();
     gateway.admission.beginTransaction();
   }
@@ -78,7 +74,7 @@ final class ClientTransaction {
   private void releaseIfIdle() {
     if (over && !busy) {
       gateway.admission.endTransaction(bytes);
- traversals.close();
+      traversals.close();
       if (transaction != null) {
         gateway.transactions().end(transaction);
       }
@@ -155,7 +151,7 @@ final class ClientTransaction {
     if (edits > 0) {
       gateway.views().requirePast(id.getSent());
     }
-    return Committed.newBuilder().setStamp(open.commit(id)).build();
+    return Committed.newBuilder().setStamp(open.commit(Attempt.withoutUnknownFields(id))).build();
   }
 
   private GraphReader reader(Transaction open) {

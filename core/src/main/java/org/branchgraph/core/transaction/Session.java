@@ -24,6 +24,7 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Attempt;
 
 /**
  * One client's stream. Each request gets a fiber, and replies that are ready together go together.
@@ -142,7 +143,7 @@ public final class Session {
   private Committed resolve(Resolve resolve, Deadline deadline) {
     caller.require(Caller.Role.WRITER);
     gateway.admission.requireRoom();
- Limits.checkId(resolve.getAnchor());
+    Limits.checkId(resolve.getAnchor());
     gateway.views().requirePast(resolve.getId().getSent());
     int layer = resolve.getBranch();
     if (gateway.catalog().view().branch(layer) == null
@@ -150,7 +151,8 @@ public final class Session {
       throw EXPIRED.because("the commit's branch has been deleted, and its records are gone");
     }
     long anchor = Keys.position(layer, Keys.header(resolve.getAnchor()));
-    long stamp = gateway.outcomes.resolve(resolve.getId(), anchor, deadline);
+    long stamp =
+        gateway.outcomes.resolve(Attempt.withoutUnknownFields(resolve.getId()), anchor, deadline);
     return Committed.newBuilder().setStamp(stamp).build();
   }
 
