@@ -123,8 +123,8 @@ public final class Nemesis {
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
       case CLOCK_JUMP ->
           jumpClock(cluster.node(Math.floorMod(world.seed(), cluster.spec().nodes())));
-      case USURPER -> cluster.replication().usurp(anyGroup(), node.address());
-      case LAGGARD -> lag(node);
+      case USURPER -> usurp(anyGroup(), node);
+      case LAGGARD -> lag(anyGroup(), node.address());
       case NEW_NODE -> grow();
       case RETIREMENT -> forAWhile(() -> retire(node, false), () -> retire(node, true));
       case SPLIT, MOVE -> ClientError.codeOf(() -> reshape(fault));
@@ -203,10 +203,15 @@ public final class Nemesis {
     forAWhile(() -> {}, () -> node.host().setClockError(0));
   }
 
-  private void lag(SimNode node) {
-    int group = anyGroup();
-    forAWhile(
-        () -> cluster.replication().hold(group, node.address()), cluster.replication()::releaseAll);
+  /** The old leader hears nothing of it for a while, and goes on answering. */
+  private void usurp(int group, SimNode node) {
+    String leader = cluster.replication().leaderOf(group);
+    world.lane().schedule(2, () -> cluster.replication().usurp(group, node.address()));
+    lag(group, leader == null ? node.address() : leader);
+  }
+
+  private void lag(int group, String node) {
+    forAWhile(() -> cluster.replication().hold(group, node), cluster.replication()::releaseAll);
   }
 
   private void grow() {

@@ -134,7 +134,10 @@ public final class SimClient {
     }
   }
 
-  World world() {
+  /** The cluster's clock, as this client last heard it. */
+public long now() { return connection().now(); }
+
+World world() {
     return world;
   }
 

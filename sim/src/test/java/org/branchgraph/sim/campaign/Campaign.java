@@ -1,5 +1,7 @@
 package org.branchgraph.sim.campaign;
 
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.sim.client.ClientError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_JUMP;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_SKEW;
@@ -179,7 +181,10 @@ final class Campaign {
   private void readEveryBranch() {
     for (SimBranch branch : branching.alive()) {
       User user = user(0, cluster.client(), branch);
-      audit(user.strong());
+      // Revivals and the collector may still be committing.
+ErrorCode outcome;
+do { outcome = ClientError.codeOf(() -> audit(user.strong())); } while (outcome == ErrorCode.CONFLICT);
+assertThat(outcome).as("the error of a read in calm").isNull();
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
       workloads.forEach(workload -> workload.finish(user));
     }

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.model.Graph;
 
-/** Write skew: a sluice is shut only while its twin is open, and each write touches one sluice. */
+/** Write skew: a sluice is shut only while its twin is open, and each write touches one sluice. Opening one is always safe, so that is also done blindly. */
 final class Sluices implements Workload {
   private static final int PAIRS = 2;
 
@@ -21,6 +21,12 @@ final class Sluices implements Workload {
   @Override
   public void step(User user) {
     int mine = user.world().random().nextInt(2 * PAIRS);
+    if (user.world().chance(0.3)) {
+      Recorded blind = user.world().chance(0.3) ? user.weakAhead() : user.weak();
+      blind.set(id(mine), Map.of("open", 1, "by", user.number()));
+      blind.commit();
+      return;
+    }
     Recorded tx = user.strong();
     boolean bothOpen = tx.number(id(mine), "open") + tx.number(id(mine ^ 1), "open") == 2;
     user.hesitate();

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.campaign;
 
+import org.branchgraph.core.runtime.Stamps;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.Begin;
@@ -34,6 +35,12 @@ record User(
 
   Recorded weak() {
     return record(Level.WEAK, branch.weak());
+  }
+
+  /** Its commit takes its shards' stamps ahead of the others', as an election would. */
+  Recorded weakAhead() {
+    long ahead = client.now() + world.random().nextLong(Stamps.SECOND);
+    return record(Level.WEAK, branch.begin(Begin.newBuilder().setOwnLast(ahead)));
   }
 
   Recorded either() {
