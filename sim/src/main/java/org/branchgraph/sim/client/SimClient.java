@@ -135,9 +135,11 @@ public final class SimClient {
   }
 
   /** The cluster's clock, as this client last heard it. */
-public long now() { return connection().now(); }
+  public long now() {
+    return connection().now();
+  }
 
-World world() {
+  World world() {
     return world;
   }
 

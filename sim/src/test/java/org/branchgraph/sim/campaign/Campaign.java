@@ -1,7 +1,5 @@
 package org.branchgraph.sim.campaign;
 
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.sim.client.ClientError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_JUMP;
 import static org.branchgraph.sim.Nemesis.Fault.CLOCK_SKEW;
@@ -15,6 +13,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Inspector;
@@ -23,6 +22,7 @@ import org.branchgraph.sim.Nemesis.Episode;
 import org.branchgraph.sim.Nemesis.Fault;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimWorkers;
@@ -182,9 +182,11 @@ final class Campaign {
     for (SimBranch branch : branching.alive()) {
       User user = user(0, cluster.client(), branch);
       // Revivals and the collector may still be committing.
-ErrorCode outcome;
-do { outcome = ClientError.codeOf(() -> audit(user.strong())); } while (outcome == ErrorCode.CONFLICT);
-assertThat(outcome).as("the error of a read in calm").isNull();
+      ErrorCode outcome;
+      do {
+        outcome = ClientError.codeOf(() -> audit(user.strong()));
+      } while (outcome == ErrorCode.CONFLICT);
+      assertThat(outcome).as("the error of a read in calm").isNull();
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
       workloads.forEach(workload -> workload.finish(user));
     }

@@ -12,6 +12,15 @@ import org.branchgraph.sim.model.Query;
 record Mirroring(Mirrors mirrors) implements Workload {
   @Override
   public void step(User user) {
+    if (user.world().chance(0.4)) {
+      mirrors.syncAndDie(user.branch());
+    } else {
+      finish(user);
+    }
+  }
+
+  @Override
+  public void finish(User user) {
     long began = user.world().millis();
     mirrors.sync(user.branch());
     reflect(user, mirrors.of(user.branch()).strong(), began);
@@ -26,11 +35,6 @@ record Mirroring(Mirrors mirrors) implements Workload {
         throw error;
       }
     }
-  }
-
-  @Override
-  public void finish(User user) {
-    step(user);
   }
 
   private static void reflect(User user, SimTransaction tx, long syncBeganMillis) {

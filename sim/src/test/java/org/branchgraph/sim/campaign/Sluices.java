@@ -6,7 +6,10 @@ import java.util.Map;
 import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.model.Graph;
 
-/** Write skew: a sluice is shut only while its twin is open, and each write touches one sluice. Opening one is always safe, so that is also done blindly. */
+/**
+ * Write skew: a sluice is shut only while its twin is open, and each write touches one sluice.
+ * Opening one is always safe, so that is also done blindly.
+ */
 final class Sluices implements Workload {
   private static final int PAIRS = 2;
 

@@ -1,10 +1,10 @@
 package org.branchgraph.sim.campaign;
 
-import org.branchgraph.core.runtime.Stamps;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.sim.campaign.Recorded.Level;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;

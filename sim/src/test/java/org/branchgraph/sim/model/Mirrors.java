@@ -1,6 +1,9 @@
 package org.branchgraph.sim.model;
 
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.client.SimBranch;
@@ -17,10 +20,30 @@ public record Mirrors(SimCluster source, SimCluster partner) {
   }
 
   public void sync(SimBranch branch) {
+    sync(branch, moved -> {});
+  }
+
+  /** The pump dies after its first few chunks, if it has that many. */
+  public void syncAndDie(SimBranch branch) {
+    int chunks = source.world().random().nextInt(1, 6);
+    try {
+      sync(
+          branch,
+          moved -> {
+            if (moved.chunks() >= chunks) {
+              throw new CancellationException();
+            }
+          });
+    } catch (CancellationException died) {
+      // What it sent stays with the partner, unfinished.
+    }
+  }
+
+  private void sync(SimBranch branch, Consumer<Moved> progress) {
     World world = source.world();
     int chunkSize = world.pick(List.of(1, 3, 20, 0));
     new Pump(source.client().remote(), new SimWorkers(world, 1 + world.random().nextInt(4)))
-        .sync(partner.client().remote(), "", List.of(branch.name()), chunkSize, moved -> {});
+        .sync(partner.client().remote(), "", List.of(branch.name()), chunkSize, progress);
   }
 
   public SimBranch of(SimBranch branch) {
