@@ -167,8 +167,10 @@ class PruneTest {
         Scene.SPEC,
         scene -> {
           draw(scene.main, "root>a");
-          for (int night = 0; night < 3; night++) {
-            List<String> names = IntStream.range(0, 30).mapToObj(i -> "s" + i).toList();
+          int shards = scene.cluster.node(0).gateway().catalog().view().shards().size();
+          int forks = Integer.getInteger("sim.forks", 30);
+          for (int night = 0; night < Integer.getInteger("sim.nights", 3); night++) {
+            List<String> names = IntStream.range(0, forks).mapToObj(i -> "s" + i).toList();
             scene.main.forkMany(names, 0).forEach(fork -> draw(fork, "a>result"));
             set(scene.main, night);
             names.forEach(scene.client::deleteBranch);
@@ -177,6 +179,7 @@ class PruneTest {
           scene.world.sleep(6 * 60_000);
           assertThat(scene.cluster.node(0).gateway().catalog().view().rows(Table.BRANCHES, ""))
               .hasSize(1);
+          assertThat(scene.cluster.node(0).gateway().catalog().view().shards()).hasSize(shards);
         });
   }
 
