@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final long LOCK_WAIT_MILLIS = 2000;
-  private static final Comparator<Claim> OLDEST_FIRST =
+  static final Comparator<Claim> OLDEST_FIRST =
       Comparator.comparingLong(Claim::getAge).thenComparingLong(Claim::getOwner);
 
   final Proposer proposer;

@@ -22,6 +22,7 @@ final class ReplicaReads {
   private static final int RESERVED_ENTITIES_MAX = 64;
 
   private final Replica replica;
+  private boolean tookTurn;
 
   ReplicaReads(Replica replica) {
     this.replica = replica;
@@ -59,6 +60,7 @@ final class ReplicaReads {
     return ReadReply.newBuilder()
         .setStamp(stamp)
         .addAllPages(pages)
+        .setTookTurn(tookTurn)
         .setNewest(scan.newest())
         .setValidUntil(Math.max(stamp, Math.min(known, scan.validUntil())))
         .setWholeLayer(
@@ -118,7 +120,9 @@ final class ReplicaReads {
       boolean beingWritten =
           replica.locks.at(position).stream()
               .anyMatch(hold -> hold.footprint.writesOwnedAt(position));
-      if (leader.reservations.reserve(position, request.getClaim(), beingWritten)) {
+      Claim claim = tookTurn ? request.getClaim().toBuilder().setHolding(true).build() : request.getClaim();
+      if (leader.reservations.reserve(position, claim, beingWritten)) {
+        tookTurn = true;
         // Writers may be waiting behind these locks; reading before them would be in vain.
         for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
           hold.released.await(patience, "a lock");

@@ -4,7 +4,8 @@ import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Iterator;
+import java.util.Comparator;
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.branchgraph.core.runtime.Done;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reservations {
   private static final long FIRST_TURN_MILLIS = 15;
+  private static final long HURRIED_TURN_MILLIS = 10;
   private static final int DOUBLINGS_MAX = 4;
   private static final int QUEUE_MAX = 1024;
 
@@ -27,7 +29,7 @@ final class Reservations {
 
   private static final long ABSENCE_NANOS_MAX = 2_000_000_000;
 
-  private record Turn(Claim claim, Promise<Done> ended) {}
+  private record Turn(Claim claim, long beganNanos, Promise<Done> ended) {}
 
   /**
    * A place in a queue. Its owner keeps it by asking again, and is passed over while it is not
@@ -70,6 +72,9 @@ final class Reservations {
     }
     Promise<Done> called = new Promise<>();
     places.put(claim.getOwner(), new Place(claim, lane.nanos(), called));
+    if (claim.getHolding()) {
+      hurry(position, turn, claim);
+    }
     lane.schedule(
         WAIT_MILLIS,
         () -> {
@@ -79,6 +84,14 @@ final class Reservations {
         });
     called.await();
     return true;
+  }
+
+  /** The two may be waiting for each other, so the older one does not wait long. */
+  private void hurry(long position, Turn turn, Claim waiter) {
+    if (Leader.OLDEST_FIRST.compare(waiter, turn.claim()) < 0) {
+      long usedMillis = (lane.nanos() - turn.beganNanos()) / 1_000_000;
+      lane.schedule(Math.max(0, HURRIED_TURN_MILLIS - usedMillis), () -> end(position, turn));
+    }
   }
 
   /** The end of someone else's turn at an entity that the footprint writes, if there is one. */
@@ -115,7 +128,7 @@ final class Reservations {
   }
 
   private void begin(long position, Claim claim) {
-    Turn turn = new Turn(claim, new Promise<>());
+    Turn turn = new Turn(claim, lane.nanos(), new Promise<>());
     queues.get(position).current = turn;
     long millis = FIRST_TURN_MILLIS << Math.min(claim.getRetries(), DOUBLINGS_MAX);
     lane.schedule(millis, () -> end(position, turn));
@@ -127,18 +140,27 @@ final class Reservations {
     }
     // Waiting writers wake first, so they go before the next turn and do not spoil it.
     turn.ended().complete(Done.DONE);
-    Iterator<Place> places = queues.get(position).byOwner.values().iterator();
-    while (places.hasNext()) {
-      Place place = places.next();
-      if (!place.called().isDone()) {
-        places.remove();
-        begin(position, place.claim());
-        place.called().complete(Done.DONE);
-        return;
-      } else if (lane.nanos() - place.askedNanos() > ABSENCE_NANOS_MAX) {
-        places.remove();
-      }
+    Map<Long, Place> places = queues.get(position).byOwner;
+    Place next = next(places);
+    if (next == null) {
+      queues.remove(position);
+      return;
     }
-    queues.remove(position);
+    places.remove(next.claim().getOwner());
+    begin(position, next.claim());
+    next.called().complete(Done.DONE);
+  }
+
+  /** The oldest of those that hold up others elsewhere, or else the first in the queue. */
+  private @Nullable Place next(Map<Long, Place> places) {
+    long now = lane.nanos();
+    places
+        .values()
+        .removeIf(place -> place.called().isDone() && now - place.askedNanos() > ABSENCE_NANOS_MAX);
+    List<Place> asking = places.values().stream().filter(each -> !each.called().isDone()).toList();
+    return asking.stream()
+        .filter(place -> place.claim().getHolding())
+        .min(Comparator.comparing(Place::claim, Leader.OLDEST_FIRST))
+        .orElse(asking.isEmpty() ? null : asking.getFirst());
   }
 }

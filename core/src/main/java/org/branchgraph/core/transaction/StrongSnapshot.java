@@ -49,6 +49,7 @@ final class StrongSnapshot implements Snapshot {
   private boolean fresh;
 
   private boolean frozen;
+  private boolean tookTurn;
 
   StrongSnapshot(BranchReader layers, Claim claim, long after, boolean collector) {
     this.layers = layers;
@@ -86,8 +87,14 @@ final class StrongSnapshot implements Snapshot {
       // Shards left to pick their own stamps would disagree, and cost a second round.
       request.setStamp(Math.max(lowest, gateway.clock().now()));
     }
-    request.setFreshness(Freshness.LATEST).setConfirm(!fresh).setClaim(claim);
+    // Shards are asked side by side, so any of them may be giving it a turn right now.
+    boolean holding = tookTurn || (request.getSpansCount() > 1 && layers.isWide());
+    request
+        .setFreshness(Freshness.LATEST)
+        .setConfirm(!fresh)
+        .setClaim(claim.toBuilder().setHolding(holding));
     ReadReply reply = gateway.reader().readLayer(request.build(), deadline);
+    tookTurn |= reply.getTookTurn();
     try {
       moveTo(Math.max(lowest, Math.max(reply.getStamp(), reply.getNewest())), deadline);
     } catch (Failure failure) {

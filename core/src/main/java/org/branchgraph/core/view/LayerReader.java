@@ -75,6 +75,7 @@ final class LayerReader {
         pages[indexes.get(part).get(i)] = reply.getPages(i);
       }
       all.setStamp(Math.max(all.getStamp(), reply.getStamp()))
+          .setTookTurn(all.getTookTurn() || reply.getTookTurn())
           .setNewest(Math.max(all.getNewest(), reply.getNewest()))
           .setValidUntil(Math.min(all.getValidUntil(), reply.getValidUntil()));
     }

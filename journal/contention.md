@@ -1,0 +1,35 @@
+# Strong transactions on hot entities
+
+**Problem.** Optimistic checks alone collapse on a hot entity. A strong transaction reads whole
+entities, so even a weak write to another prop conflicts with it. In the night mix 3 to 4% of strong
+attempts were retries, which put the strong p99 among the retried.
+
+**Turns.** A strong read takes a *turn* at an entity if the transaction is a retry, if others are
+queuing, or if a write to the entity is in the log at that moment. Writers wait for the present turn
+only. A turn is advice and runs out by itself, so it needs no log entry and no recovery. Adding the third
+condition brought retries in the night mix from about 3.5% to about 1.5% (single runs at different rates).
+
+**Wrong guess: expiry is enough against deadlock.** Turns grow to 240 ms for slow clients, and two
+transfers that read the same accounts in opposite orders wait that out, while each waiter's other turn
+expires. Now those that already hold a turn go first, oldest first, and an older one cuts the present
+turn to 10 ms. Sixteen Python threads moving amounts among six entities, one run each on a heavily
+loaded machine:
+
+| Transfers a second | Before | After | One thread |
+| --- | --- | --- | --- |
+| A fork, two `get`s | 24 (slowest 5.8 s) | 160 (0.5 s) | 60 to 70 |
+| A fork, one `get_many` | 268 | 299 | |
+| `main`, two `get`s | 33 (2.7 s) | 67 (0.9 s) | 24 |
+| `main`, one `get_many` | 57 | 82 | |
+
+**What turns cannot do.** In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong
+transactions read it. Each holds it for a client round trip, a prepare and a decision. At 10 ms a turn
+that is 100 such transactions a second, or about 16,000 commits a second for the whole mix at full
+saturation, and far less within a p99 of 50 ms. Two ways out were considered and not built:
+
+- Reading single props would end the conflicts with weak writers, but not those among the transfers.
+- Committing in the past, below the blind writes, fails because weak readers keep raising the stamp that
+  the leader has promised.
+
+What would help is running the transaction's logic on the leader, as the PostgreSQL peer does with a
+stored procedure. The interface has no such call.
