@@ -120,7 +120,8 @@ final class ReplicaReads {
       boolean beingWritten =
           replica.locks.at(position).stream()
               .anyMatch(hold -> hold.footprint.writesOwnedAt(position));
-      Claim claim = tookTurn ? request.getClaim().toBuilder().setHolding(true).build() : request.getClaim();
+      Claim claim =
+          tookTurn ? request.getClaim().toBuilder().setHolding(true).build() : request.getClaim();
       if (leader.reservations.reserve(position, claim, beingWritten)) {
         tookTurn = true;
         // Writers may be waiting behind these locks; reading before them would be in vain.
