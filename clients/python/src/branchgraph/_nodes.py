@@ -13,11 +13,10 @@ from google.protobuf.message import Message
 
 from branchgraph._config import Config
 from branchgraph._errors import InvalidArgument, Unavailable
-from branchgraph._session import M, Session
+from branchgraph._session import SLOW, M, Session
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
-_SLOW = 0.5
 _RESERVE = 0.15
 _CLOSED = "the database was closed; connect again"
 
@@ -185,7 +184,7 @@ class Attempts:
         now = monotonic()
         self._failures += 1
         self._failed_node = node
-        if now - self._started_at > _SLOW:
+        if now - self._started_at > SLOW:
             # A busy node refuses at once. This one may be cut off from the majority.
             node.shunned_until = now + _SHUN_TIME
             self._slow_failures += 1

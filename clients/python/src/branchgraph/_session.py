@@ -16,6 +16,7 @@ from branchgraph.v1.transactions_pb2 import Replies, Reply, Request, Requests
 
 M = TypeVar("M", bound=Message)
 
+SLOW = 0.5  # A node that takes this long to fail a call may be cut off from the majority.
 _PING_WHEN_WAITING = 0.2
 _PING_WHEN_IDLE = 5.0
 _SILENT_AFTER = 0.75
@@ -59,6 +60,7 @@ class Session:
         self.end: Error | None = None
         self.greeted = False
         self.draining = False
+        self._cut_off = False
         self._has_alternative = has_alternative
         self._heard_at = self.opened_at
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
@@ -127,8 +129,17 @@ class Session:
             raise self._end_error() from None
         done = threading.Event()
         future.add_done_callback(lambda _: done.set())
+        slow_at = monotonic() + SLOW
+
+        def wait(seconds: float) -> bool:
+            if done.wait(seconds):
+                return True
+            if movable and self._cut_off and monotonic() > slow_at and self._has_alternative():
+                raise NodeLost.at(self.address, "it is cut off from the other nodes")
+            return False
+
         try:
-            self._await(done.wait, deadline, movable)
+            self._await(wait, deadline, movable)
             return reply.FromString(future.result())
         except grpc.RpcError as failure:
             raise from_rpc(self.address, failure) from None
@@ -214,6 +225,7 @@ class Session:
         self._pinged_at = None
         self._cluster_now = max(self._cluster_now, replies.now)
         self.draining |= replies.draining
+        self._cut_off = replies.cut_off
         if not self.greeted:
             self.greeted = True
             self._settled.set()

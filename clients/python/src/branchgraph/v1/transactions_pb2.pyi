@@ -123,14 +123,16 @@ class ListLinks(_message.Message):
     def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ["draining", "now", "replies"]
+    __slots__ = ["cut_off", "draining", "now", "replies"]
+    CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
+    cut_off: bool
     draining: bool
     now: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ["better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot", "stretches"]

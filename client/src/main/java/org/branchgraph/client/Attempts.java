@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** One call's way from node to node: where to try next, how long to wait, and when to give up. */
 final class Attempts {
   /** A refusal that took this long suggests a node without a majority, not a busy one. */
-  private static final long SLOW = MILLISECONDS.toNanos(500);
+  static final long SLOW = MILLISECONDS.toNanos(500);
 
   /** Too little time for another attempt. */
   private static final long RESERVE = MILLISECONDS.toNanos(150);

@@ -151,12 +151,17 @@ final class Node {
 
   private <R> R awaitWatching(Future<R> reply, Session watch, boolean movable)
       throws ExecutionException, InterruptedException {
+    long began = System.nanoTime();
     while (true) {
       try {
         return reply.get(100, MILLISECONDS);
       } catch (TimeoutException e) {
         if (movable && watch.isSilent() && hasAlternative()) {
           throw new NodeLostException(address, "it fell silent");
+        }
+        boolean slow = System.nanoTime() - began > Attempts.SLOW;
+        if (movable && slow && watch.isCutOff() && hasAlternative()) {
+          throw new NodeLostException(address, "it is cut off from the other nodes");
         }
       }
     }

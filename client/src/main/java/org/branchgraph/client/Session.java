@@ -57,6 +57,7 @@ final class Session extends ClientCall.Listener<Replies> {
   private volatile @Nullable BranchgraphException end;
   private volatile boolean greeted;
   private volatile boolean draining;
+  private volatile boolean cutOff;
   private volatile boolean backlogged;
   private volatile int unansweredTicks;
   private @Nullable Future<?> ticker;
@@ -87,6 +88,10 @@ final class Session extends ClientCall.Listener<Replies> {
 
   boolean isDraining() {
     return draining;
+  }
+
+  boolean isCutOff() {
+    return cutOff;
   }
 
   boolean isSilent() {
@@ -195,6 +200,7 @@ final class Session extends ClientCall.Listener<Replies> {
     unansweredTicks = 0;
     clusterNow = Math.max(clusterNow, replies.getNow());
     draining |= replies.getDraining();
+    cutOff = replies.getCutOff();
     if (!greeted) {
       greeted = true;
       flush();

@@ -11,6 +11,9 @@ public interface Catalog {
   /** This node's copy, which may lag. Never waits. */
   CatalogView view();
 
+  /** Whether this node has heard from the catalog within the last few seconds. Never waits. */
+  boolean isInReach();
+
   /** Waits for a view with every update that was acknowledged before this call. */
   CatalogView refresh(Deadline deadline);
 

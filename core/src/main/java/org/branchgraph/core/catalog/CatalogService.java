@@ -68,6 +68,10 @@ public final class CatalogService {
     return copy.current();
   }
 
+  boolean isFed(long nanos) {
+    return feed.isFresh(nanos);
+  }
+
   Edition edition() {
     return copy.current();
   }

@@ -29,7 +29,7 @@ final class Feed {
   private final Lane lane;
   private final Ledger copy;
   private final CatalogService service;
-  private Deadline freshUntil;
+  private volatile Deadline freshUntil;
 
   Feed(Rpc rpc, Ledger copy, CatalogService service) {
     this.rpc = rpc;
@@ -40,9 +40,14 @@ final class Feed {
     rpc.serve(POLL_COPY, (slot, question) -> relay(question));
   }
 
+  /** Any lane may ask, with its own reading of the time. */
+  boolean isFresh(long nanos) {
+    return nanos < freshUntil.nanos();
+  }
+
   /** A copy that is not fed itself sends its children elsewhere. */
   private CatalogAnswer relay(CatalogQuestion question) {
-    if (freshUntil.passed()) {
+    if (!isFresh(lane.nanos())) {
       throw UNAVAILABLE.because("node " + rpc.self() + " does not hear from the catalog");
     }
     copy.requireSameCluster(question);

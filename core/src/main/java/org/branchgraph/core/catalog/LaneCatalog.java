@@ -16,6 +16,11 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   }
 
   @Override
+  public boolean isInReach() {
+    return service.isFed(lane.nanos());
+  }
+
+  @Override
   public CatalogView refresh(Deadline deadline) {
     lane.on(
             control,

@@ -226,6 +226,7 @@ public final class Session {
   }
 
   private void flush() {
+    outgoing.setCutOff(!gateway.catalog().isInReach());
     Replies batch =
         outgoing.setNow(gateway.clock().now()).setDraining(gateway.isDraining()).build();
     outgoing = Replies.newBuilder();
