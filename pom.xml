@@ -422,6 +422,8 @@
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>
         <configuration>
+          <!-- Also when Maven itself runs on 25: otherwise `java` below is the one on PATH. -->
+          <useJdk>Never</useJdk>
           <version>[25,26)</version>
         </configuration>
         <executions>
