@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,45 +16,47 @@ import picocli.CommandLine.ScopeType;
     version = "branchgraph 0.1.0",
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      // Running a cluster.
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      NodeCommand.class,
-      CertsCommand.class,
-      RetireCommand.class,
-      TokenCommand.class,
-      CommandLine.HelpCommand.class,
-      // Working with graphs.
-      BranchCommand.class,
-      TagCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      GetCommand.class,
-      PutCommand.class,
-      LinkCommand.class,
-      TraverseCommand.class,
-      HistoryCommand.class,
-      DiffCommand.class,
-      MergeCommand.class,
-      DigestCommand.class,
-
-      // Keeping and copying them.
-      GcCommand.class,
-      CheckCommand.class,
-      SyncCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-
-      // Measuring and testing.
-      DemoCommand.class,
-      BenchCommand.class,
-      ProbeCommand.class,
-      TortureCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          // Running a cluster.
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          NodeCommand.class,
+          CertsCommand.class,
+          RetireCommand.class,
+          TokenCommand.class,
+
+          // Working with graphs.
+          BranchCommand.class,
+          TagCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          GetCommand.class,
+          PutCommand.class,
+          LinkCommand.class,
+          TraverseCommand.class,
+          HistoryCommand.class,
+          DiffCommand.class,
+          MergeCommand.class,
+          DigestCommand.class,
+
+          // Keeping and copying them.
+          GcCommand.class,
+          CheckCommand.class,
+          SyncCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+
+          // Measuring and testing.
+          DemoCommand.class,
+          BenchCommand.class,
+          ProbeCommand.class,
+          TortureCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -66,7 +69,7 @@ public final class Main {
   public static int run(PrintWriter out, PrintWriter err, String... args) {
     var errors = new Errors(args);
     int code =
-        new CommandLine(new Main())
+        parser(args)
             .setOut(out)
             .setErr(err)
             // An id may begin with '@', and so may a stamp.
@@ -79,5 +82,17 @@ public final class Main {
     out.flush();
     err.flush();
     return code;
+  }
+
+  /** Knows only the subcommand that is named, if one is: inspecting them all slows every start. */
+  private static CommandLine parser(String[] args) {
+    String first = args.length == 0 || args[0].equals("help") ? "" : args[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    var parser = new CommandLine(new Main());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(parser::addSubcommand);
+    return parser;
   }
 }
