@@ -80,6 +80,12 @@ class FileCommandsTest {
     assertThat(branch.digest().digest()).isEqualTo(digest);
     assertThat(json("traverse", "3", "--direction", "in", "--type", "link").get("count").asInt())
         .isEqualTo(2);
+
+    Files.writeString(river, Files.readString(river).replace("0.5", "0.7"));
+    json(command);
+    assertThat(json("get", "1").get("links_from"))
+        .singleElement()
+        .satisfies(link -> assertThat(link.at("/props/km").asDouble()).isEqualTo(0.7));
   }
 
   @Test

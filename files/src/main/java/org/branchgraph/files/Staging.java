@@ -62,7 +62,9 @@ final class Staging implements AutoCloseable {
       read(path, Kind.ENTITIES, row -> addEntity(row, spool), progress);
     }
     for (Path path : options.links) {
-      read(path, Kind.LINKS, this::addLink, progress);
+      boolean alsoEntities =
+          options.entities.stream().map(Staging::whole).anyMatch(whole(path)::equals);
+      read(path, Kind.LINKS, row -> addLink(row, alsoEntities), progress);
     }
   }
 
@@ -121,7 +123,11 @@ final class Staging implements AutoCloseable {
     spool.add(edit);
   }
 
-  private void addLink(Row row) {
+  /**
+   * @param alsoEntities whether the row describes an entity too. Its props then stay out of the
+   *     key, so that importing a corrected table updates its links rather than doubling them.
+   */
+  private void addLink(Row row, boolean alsoEntities) {
     // An outlet links to nothing, but is an entity all the same.
     int source = row.source == null ? -1 : mention(row.source, row);
     int target = row.target == null ? -1 : mention(row.target, row);
@@ -131,7 +137,7 @@ final class Staging implements AutoCloseable {
     String type = Objects.requireNonNullElse(row.type, options.linkType);
     long ends = HashCommon.murmurHash3((long) source << 32 | target) + hash(type);
     long props = hash(row.props);
-    String key = row.key == null ? newKey(ends, props) : row.key;
+    String key = row.key == null ? newKey(ends, alsoEntities ? 0 : props) : row.key;
     if (row.key != null && !isFirstWithKey(ends, key, props)) {
       return;
     }
@@ -169,6 +175,10 @@ final class Staging implements AutoCloseable {
       rowHashOf.add(0);
     }
     return number;
+  }
+
+  private static Path whole(Path path) {
+    return path.toAbsolutePath().normalize();
   }
 
   private static Edit checkedSize(Edit.Builder builder) {
