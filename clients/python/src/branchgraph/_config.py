@@ -58,7 +58,7 @@ def _read(path: str | os.PathLike[str]) -> dict[str, Any]:
     try:
         saved = json.loads(Path(path).read_bytes())
     except (OSError, TypeError, ValueError) as error:
-        message = f"cannot read {path} ({error}); `branchgraph up` writes a client.json"
+        message = f"cannot read {path} ({error}); name the client.json that `branchgraph up` wrote"
         raise InvalidArgument(message) from None
     if not isinstance(saved, dict):
         raise InvalidArgument(f"{path} holds no JSON object; is it a client.json?")

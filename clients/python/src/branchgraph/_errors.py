@@ -24,7 +24,8 @@ class NodeLost(Unavailable):
 
     @classmethod
     def at(cls, address: str, cause: str) -> "NodeLost":
-        return cls(f"no answer from {address} ({cause}); try again, or see `branchgraph status`")
+        advice = "try again, and check that the cluster is up"
+        return cls(f"no answer from {address} ({cause}); {advice}")
 
 
 class OutcomeUnknown(Error):

@@ -234,7 +234,9 @@ class Transaction:
 
 
 def _over() -> InvalidArgument:
-    return InvalidArgument("the transaction is over; begin another")
+    return InvalidArgument(
+        "the transaction is over; begin another, and read listings before it ends, as with list()"
+    )
 
 
 def _listing(id: str, type: str | None, incoming: bool) -> Request:

@@ -124,7 +124,7 @@ def text(what: str, value: object) -> str:
 
 def texts(what: str, values: object) -> list[str]:
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
-        raise refusal(what, values, "a list of str")
+        raise refusal(f"the list of {what.removeprefix('the ')}", values, "a list of str")
     return [text(f"one of {what}", value) for value in values]
 
 

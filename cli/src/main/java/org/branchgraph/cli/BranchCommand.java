@@ -90,7 +90,10 @@ final class BranchCommand {
 
     @Mixin private AtOption at;
 
-    @Option(names = "--ttl", description = "Delete them after this long, such as 36h.")
+    @Option(
+        names = "--ttl",
+        paramLabel = "TIME",
+        description = "Delete them after this long, such as 36h.")
     private Duration ttl = Duration.ZERO;
 
     @Override

@@ -22,7 +22,11 @@ final class CertsCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
-  @Option(names = "--dir", required = true, description = "Where they go. Keep it private.")
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "Where they go. Keep it private.")
   private Path dir;
 
   @Parameters(

@@ -31,7 +31,10 @@ final class DemoCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
-  @Option(names = "--port", description = "The first port to use. Default: a free one.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The first port to use. Default: a free one.")
   private int port;
 
   private final long start = System.nanoTime();

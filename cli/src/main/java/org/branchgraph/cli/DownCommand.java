@@ -15,7 +15,10 @@ import picocli.CommandLine.Option;
 final class DownCommand implements Callable<Integer> {
   @Mixin private Output output;
 
-  @Option(names = "--dir", description = "The cluster's folder. Default: the one last started.")
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "The cluster's folder. Default: the one last started.")
   private @Nullable Path dir;
 
   @Override

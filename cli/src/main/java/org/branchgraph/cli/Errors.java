@@ -36,6 +36,10 @@ final class Errors implements IParameterExceptionHandler, IExecutionExceptionHan
   public int handleParseException(ParameterException e, String[] args) {
     CommandLine command = e.getCommandLine();
     report(command, "Usage", describe(e));
+    if (!command.getSubcommands().isEmpty() && !(e instanceof UnmatchedArgumentException)) {
+      command.usage(command.getErr());
+      return ExitCode.USAGE;
+    }
     UnmatchedArgumentException.printSuggestions(e, command.getErr());
     command.getErr().printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
     return ExitCode.USAGE;

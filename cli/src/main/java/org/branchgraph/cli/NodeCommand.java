@@ -28,7 +28,11 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   @Mixin private Output output;
 
-  @Option(names = "--dir", required = true, description = "The node's data folder.")
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The node's data folder.")
   private Path dir;
 
   @Option(
@@ -72,7 +76,10 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--replicas", paramLabel = "N", description = "When founding: 1, 3 or 5.")
   private int replicas = Policy.defaults().getReplicas();
 
-  @Option(names = "--retention", description = "When founding: how long the past stays readable.")
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "When founding: how long the past stays readable.")
   private Duration retention = Duration.ofMillis(Policy.defaults().getRetentionMillis());
 
   @Option(

@@ -28,10 +28,16 @@ final class ProbeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "PROBE", description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
   private List<Probe> probes = new ArrayList<>();
 
-  @Option(names = "--period", description = "How long to time each figure. Default: 3s.")
+  @Option(
+      names = "--period",
+      paramLabel = "TIME",
+      description = "How long to time each figure. Default: 3s.")
   private Duration period = Duration.ofSeconds(3);
 
-  @Option(names = "--port", description = "The cluster's first port. Default: a free one.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The cluster's first port. Default: a free one.")
   private int port;
 
   @Option(names = "--server-cores", paramLabel = "LIST", description = "Pin the nodes, as in 0-11.")

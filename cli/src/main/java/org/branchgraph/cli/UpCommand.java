@@ -32,7 +32,11 @@ final class UpCommand implements Callable<Integer> {
   private record Result(List<Started> nodes, String config) {}
 
   private static final class SiteOptions {
-    @Option(names = "--address", required = true, description = "This machine's name or address.")
+    @Option(
+        names = "--address",
+        paramLabel = "HOST",
+        required = true,
+        description = "This machine's name or address.")
     String address;
 
     @Option(
@@ -63,6 +67,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Option(
       names = "--dir",
+      paramLabel = "DIR",
       description = "The cluster's folder. Default: ~/.local/state/branchgraph/cluster.")
   private @Nullable Path dir;
 
@@ -75,10 +80,16 @@ final class UpCommand implements Callable<Integer> {
       description = "1, 3 or 5. Default: 3, or 1 with fewer than three nodes.")
   private @Nullable Integer replicas;
 
-  @Option(names = "--port", description = "Node i uses three from PORT + 10i. Default: 7400.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Node i uses three from PORT + 10i. Default: 7400.")
   private @Nullable Integer port;
 
-  @Option(names = "--retention", description = "How long the past stays readable. Default: 24h.")
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "How long the past stays readable. Default: 24h.")
   private @Nullable Duration retention;
 
   @Option(names = "--own-addresses", description = "Give node i the address 127.0.0.(i+2).")

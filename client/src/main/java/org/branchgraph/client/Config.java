@@ -58,7 +58,7 @@ public record Config(
       json = new Gson().fromJson(Files.readString(file), ClientJson.class);
     } catch (IOException | JsonParseException e) {
       throw new InvalidArgumentException(
-          "cannot read " + file + " (" + e + "); `branchgraph up` writes a client.json");
+          "cannot read " + file + " (" + e + "); name the client.json that `branchgraph up` wrote");
     }
     if (json == null || json.nodes() == null) {
       throw new InvalidArgumentException(file + " lists no \"nodes\"; is it a client.json?");

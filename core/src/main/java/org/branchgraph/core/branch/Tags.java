@@ -129,7 +129,12 @@ record Tags(Gateway gateway) {
         return found;
       }
     }
-    throw EXPIRED.because("'" + branch.getName() + "' keeps nothing from as early as " + time);
+    throw EXPIRED.because(
+        "'"
+            + branch.getName()
+            + "' keeps nothing from as early as "
+            + time
+            + "; use a later time, or a tag");
   }
 
   private static Instant instantOf(long stamp) {

@@ -134,7 +134,7 @@ final class Leader {
     if (LayerScan.exists(replica, layer, check) != check.getExists()) {
       String id = Keys.entity(check.getKey());
       throw check.getExists()
-          ? NOT_FOUND.because("there is no entity '" + id + "'")
+          ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
           : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
     }
   }

@@ -227,7 +227,7 @@ final class Plan {
     if (binding) {
       Boolean assumed = existsNow.put(id, entity != null);
       if (assumed != null && assumed && entity == null) {
-        throw NOT_FOUND.because("there is no entity '" + id + "'");
+        throw NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it");
       }
     }
     return entity;
@@ -239,7 +239,7 @@ final class Plan {
       expected.put(id, exists);
     } else if (known != exists && binding) {
       throw exists
-          ? NOT_FOUND.because("there is no entity '" + id + "'")
+          ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
           : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
     }
   }
