@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from branchgraph.v1 import graph_pb2 as branchgraph_dot_v1_dot_graph__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/compare.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/graph.proto\"0\n\x10SnapshotsRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\n\n\x02\x61t\x18\x02 \x01(\x03\")\n\x08Snapshot\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\r\x12\r\n\x05stamp\x18\x02 \x01(\x03\"v\n\rNamedSnapshot\x12\x0c\n\x04name\x18\x01 \x01(\t\x12*\n\x08snapshot\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12+\n\tancestors\x18\x03 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"@\n\x0cSnapshotList\x12\x30\n\tsnapshots\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\"0\n\x05Range\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x0c\x12\n\n\x02to\x18\x02 \x01(\x0c\x12\r\n\x05\x63\x61rry\x18\x03 \x01(\x0c\"\x90\x01\n\x0bPageRequest\x12&\n\x04\x66rom\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x02to\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x05range\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\r\n\x05limit\x18\x04 \x01(\r\"l\n\x0b\x45ntityState\x12\x0c\n\x04type\x18\x01 \x01(\t\x12#\n\x05props\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Prop\x12\x14\n\x0c\x63ontent_size\x18\x03 \x01(\r\x12\x14\n\x0c\x63ontent_hash\x18\x04 \x01(\x0c\"s\n\x0c\x45ntityChange\x12\n\n\x02id\x18\x01 \x01(\t\x12+\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12*\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\"W\n\nLinkChange\x12$\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12#\n\x05\x61\x66ter\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Link\"\x8a\x01\n\x08\x44iffPage\x12.\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12)\n\x05links\x18\x02 \x03(\x0b\x32\x1a.branchgraph.v1.LinkChange\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\"m\n\nDigestPage\x12\x0c\n\x04high\x18\x01 \x01(\x06\x12\x0b\n\x03low\x18\x02 \x01(\x06\x12\x10\n\x08\x65ntities\x18\x03 \x01(\x12\x12\r\n\x05links\x18\x04 \x01(\x12\x12#\n\x04rest\x18\x05 \x01(\x0b\x32\x15.branchgraph.v1.Range\"h\n\tCheckPage\x12\x10\n\x08problems\x18\x01 \x03(\t\x12\x13\n\x0bunreachable\x18\x02 \x03(\t\x12\x0f\n\x07records\x18\x03 \x01(\x04\x12#\n\x04rest\x18\x04 \x01(\x0b\x32\x15.branchgraph.v1.Range\"K\n\x0eHistoryRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x04 \x01(\x03\"l\n\x08Revision\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_millis\x18\x02 \x01(\x03\x12\x0e\n\x06\x62ranch\x18\x03 \x01(\t\x12,\n\x06\x63hange\x18\x04 \x01(\x0b\x32\x1c.branchgraph.v1.EntityChange\"F\n\tRevisions\x12+\n\trevisions\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Revision\x12\x0c\n\x04more\x18\x02 \x01(\x08\"L\n\x0cTableRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\x0b\n\x03ids\x18\x02 \x03(\t\x12\r\n\x05props\x18\x03 \x03(\t\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\t\"i\n\x08TableRow\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\n\n\x02id\x18\x03 \x01(\t\x12\r\n\x05\x66ound\x18\x04 \x01(\x08\x12#\n\x05props\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Prop\"C\n\tTablePage\x12&\n\x04rows\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.TableRow\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t2\xef\x03\n\x07\x43ompare\x12K\n\tSnapshots\x12 .branchgraph.v1.SnapshotsRequest\x1a\x1c.branchgraph.v1.SnapshotList\x12=\n\x04\x44iff\x12\x1b.branchgraph.v1.PageRequest\x1a\x18.branchgraph.v1.DiffPage\x12\x41\n\x06\x44igest\x12\x1b.branchgraph.v1.PageRequest\x1a\x1a.branchgraph.v1.DigestPage\x12\x44\n\nCheckGraph\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\x12G\n\rCheckReplicas\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\x12\x44\n\x07History\x12\x1e.branchgraph.v1.HistoryRequest\x1a\x19.branchgraph.v1.Revisions\x12@\n\x05Table\x12\x1c.branchgraph.v1.TableRequest\x1a\x19.branchgraph.v1.TablePageB%\n\x13org.branchgraph.apiB\x0c\x43ompareProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/compare.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/graph.proto\"0\n\x10SnapshotsRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\n\n\x02\x61t\x18\x02 \x01(\x03\")\n\x08Snapshot\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\r\x12\r\n\x05stamp\x18\x02 \x01(\x03\"v\n\rNamedSnapshot\x12\x0c\n\x04name\x18\x01 \x01(\t\x12*\n\x08snapshot\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12+\n\tancestors\x18\x03 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"@\n\x0cSnapshotList\x12\x30\n\tsnapshots\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\"0\n\x05Range\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x0c\x12\n\n\x02to\x18\x02 \x01(\x0c\x12\r\n\x05\x63\x61rry\x18\x03 \x01(\x0c\"\x9e\x01\n\x0bPageRequest\x12&\n\x04\x66rom\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x02to\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x05range\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\r\n\x05limit\x18\x04 \x01(\r\x12\x0c\n\x04keep\x18\x05 \x01(\x03\"l\n\x0b\x45ntityState\x12\x0c\n\x04type\x18\x01 \x01(\t\x12#\n\x05props\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Prop\x12\x14\n\x0c\x63ontent_size\x18\x03 \x01(\r\x12\x14\n\x0c\x63ontent_hash\x18\x04 \x01(\x0c\"s\n\x0c\x45ntityChange\x12\n\n\x02id\x18\x01 \x01(\t\x12+\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12*\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\"W\n\nLinkChange\x12$\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12#\n\x05\x61\x66ter\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Link\"\x8a\x01\n\x08\x44iffPage\x12.\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12)\n\x05links\x18\x02 \x03(\x0b\x32\x1a.branchgraph.v1.LinkChange\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\"m\n\nDigestPage\x12\x0c\n\x04high\x18\x01 \x01(\x06\x12\x0b\n\x03low\x18\x02 \x01(\x06\x12\x10\n\x08\x65ntities\x18\x03 \x01(\x12\x12\r\n\x05links\x18\x04 \x01(\x12\x12#\n\x04rest\x18\x05 \x01(\x0b\x32\x15.branchgraph.v1.Range\"h\n\tCheckPage\x12\x10\n\x08problems\x18\x01 \x03(\t\x12\x13\n\x0bunreachable\x18\x02 \x03(\t\x12\x0f\n\x07records\x18\x03 \x01(\x04\x12#\n\x04rest\x18\x04 \x01(\x0b\x32\x15.branchgraph.v1.Range\"K\n\x0eHistoryRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x04 \x01(\x03\"l\n\x08Revision\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_millis\x18\x02 \x01(\x03\x12\x0e\n\x06\x62ranch\x18\x03 \x01(\t\x12,\n\x06\x63hange\x18\x04 \x01(\x0b\x32\x1c.branchgraph.v1.EntityChange\"F\n\tRevisions\x12+\n\trevisions\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Revision\x12\x0c\n\x04more\x18\x02 \x01(\x08\"L\n\x0cTableRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\x0b\n\x03ids\x18\x02 \x03(\t\x12\r\n\x05props\x18\x03 \x03(\t\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\t\"i\n\x08TableRow\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\n\n\x02id\x18\x03 \x01(\t\x12\r\n\x05\x66ound\x18\x04 \x01(\x08\x12#\n\x05props\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Prop\"C\n\tTablePage\x12&\n\x04rows\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.TableRow\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t2\xef\x03\n\x07\x43ompare\x12K\n\tSnapshots\x12 .branchgraph.v1.SnapshotsRequest\x1a\x1c.branchgraph.v1.SnapshotList\x12=\n\x04\x44iff\x12\x1b.branchgraph.v1.PageRequest\x1a\x18.branchgraph.v1.DiffPage\x12\x41\n\x06\x44igest\x12\x1b.branchgraph.v1.PageRequest\x1a\x1a.branchgraph.v1.DigestPage\x12\x44\n\nCheckGraph\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\x12G\n\rCheckReplicas\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\x12\x44\n\x07History\x12\x1e.branchgraph.v1.HistoryRequest\x1a\x19.branchgraph.v1.Revisions\x12@\n\x05Table\x12\x1c.branchgraph.v1.TableRequest\x1a\x19.branchgraph.v1.TablePageB%\n\x13org.branchgraph.apiB\x0c\x43ompareProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.compare_pb2', globals())
@@ -33,31 +33,31 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _RANGE._serialized_start=355
   _RANGE._serialized_end=403
   _PAGEREQUEST._serialized_start=406
-  _PAGEREQUEST._serialized_end=550
-  _ENTITYSTATE._serialized_start=552
-  _ENTITYSTATE._serialized_end=660
-  _ENTITYCHANGE._serialized_start=662
-  _ENTITYCHANGE._serialized_end=777
-  _LINKCHANGE._serialized_start=779
-  _LINKCHANGE._serialized_end=866
-  _DIFFPAGE._serialized_start=869
-  _DIFFPAGE._serialized_end=1007
-  _DIGESTPAGE._serialized_start=1009
-  _DIGESTPAGE._serialized_end=1118
-  _CHECKPAGE._serialized_start=1120
-  _CHECKPAGE._serialized_end=1224
-  _HISTORYREQUEST._serialized_start=1226
-  _HISTORYREQUEST._serialized_end=1301
-  _REVISION._serialized_start=1303
-  _REVISION._serialized_end=1411
-  _REVISIONS._serialized_start=1413
-  _REVISIONS._serialized_end=1483
-  _TABLEREQUEST._serialized_start=1485
-  _TABLEREQUEST._serialized_end=1561
-  _TABLEROW._serialized_start=1563
-  _TABLEROW._serialized_end=1668
-  _TABLEPAGE._serialized_start=1670
-  _TABLEPAGE._serialized_end=1737
-  _COMPARE._serialized_start=1740
-  _COMPARE._serialized_end=2235
+  _PAGEREQUEST._serialized_end=564
+  _ENTITYSTATE._serialized_start=566
+  _ENTITYSTATE._serialized_end=674
+  _ENTITYCHANGE._serialized_start=676
+  _ENTITYCHANGE._serialized_end=791
+  _LINKCHANGE._serialized_start=793
+  _LINKCHANGE._serialized_end=880
+  _DIFFPAGE._serialized_start=883
+  _DIFFPAGE._serialized_end=1021
+  _DIGESTPAGE._serialized_start=1023
+  _DIGESTPAGE._serialized_end=1132
+  _CHECKPAGE._serialized_start=1134
+  _CHECKPAGE._serialized_end=1238
+  _HISTORYREQUEST._serialized_start=1240
+  _HISTORYREQUEST._serialized_end=1315
+  _REVISION._serialized_start=1317
+  _REVISION._serialized_end=1425
+  _REVISIONS._serialized_start=1427
+  _REVISIONS._serialized_end=1497
+  _TABLEREQUEST._serialized_start=1499
+  _TABLEREQUEST._serialized_end=1575
+  _TABLEROW._serialized_start=1577
+  _TABLEROW._serialized_end=1682
+  _TABLEPAGE._serialized_start=1684
+  _TABLEPAGE._serialized_end=1751
+  _COMPARE._serialized_start=1754
+  _COMPARE._serialized_end=2249
 # @@protoc_insertion_point(module_scope)

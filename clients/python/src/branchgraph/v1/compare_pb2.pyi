@@ -95,15 +95,17 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ...) -> None: ...
 
 class PageRequest(_message.Message):
-    __slots__ = ["limit", "range", "to"]
+    __slots__ = ["keep", "limit", "range", "to"]
     FROM_FIELD_NUMBER: _ClassVar[int]
+    KEEP_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
+    keep: int
     limit: int
     range: Range
     to: Snapshot
-    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., **kwargs) -> None: ...
+    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., **kwargs) -> None: ...
 
 class Range(_message.Message):
     __slots__ = ["carry", "to"]

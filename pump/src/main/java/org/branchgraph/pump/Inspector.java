@@ -125,12 +125,14 @@ public final class Inspector {
         }
       }
     }
+    long newest =
+        snapshots.stream().mapToLong(each -> each.getSnapshot().getStamp()).max().orElse(0);
     List<PageRequest> steps = new ArrayList<>();
     stops.forEach(
         (branch, ofBranch) -> {
           Snapshot from = forkedFrom.get(branch);
           for (Snapshot to : ofBranch.values()) {
-            PageRequest.Builder step = PageRequest.newBuilder().setTo(to);
+            PageRequest.Builder step = PageRequest.newBuilder().setTo(to).setKeep(newest);
             steps.add((from == null ? step : step.setFrom(from)).build());
             from = to;
           }

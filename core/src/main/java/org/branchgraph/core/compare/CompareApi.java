@@ -18,7 +18,6 @@ import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
@@ -94,7 +93,9 @@ public final class CompareApi {
     }
     List<Snapshot> read =
         request.hasFrom() ? List.of(request.getFrom(), request.getTo()) : List.of(request.getTo());
-    read.forEach(this::lease);
+    // A mirror's stamps are another cluster's, and are kept as long as they are published.
+    read.stream().filter(snapshot -> !isOfMirror(snapshot)).forEach(each -> lease(each.getStamp()));
+    lease(request.getKeep());
     return snapshots.reading(
         read,
         deadline,
@@ -108,12 +109,15 @@ public final class CompareApi {
   }
 
   /** Each page keeps its snapshots from pruning until the next, so a job may outlast retention. */
-  private void lease(Snapshot snapshot) {
-    CatalogView catalog = gateway.catalog().view();
-    Branch branch = catalog.branch(snapshot.getBranch());
-    if (branch != null && !branch.getMirror() && snapshot.getStamp() >= catalog.horizon()) {
-      gateway.transactions().lease(snapshot.getStamp());
+  private void lease(long stamp) {
+    if (stamp > 0 && stamp >= gateway.catalog().view().horizon()) {
+      gateway.transactions().lease(stamp);
     }
+  }
+
+  private boolean isOfMirror(Snapshot snapshot) {
+    Branch branch = gateway.catalog().view().branch(snapshot.getBranch());
+    return branch != null && branch.getMirror();
   }
 
   private SnapshotList snapshots(Caller caller, SnapshotsRequest request, Deadline deadline) {
