@@ -24,7 +24,7 @@ class Cluster:
         self.folder = folder
         self.config = folder / "client.json"
         self.nodes: list[dict[str, Any]] = []
-        self.up("--port", str(_free_ports(10 * NODES)), *options)
+        self.up("--port", str(free_ports(10 * NODES)), *options)
 
     def up(self, *options: str) -> None:
         self.nodes = self._command("up", "--dir", str(self.folder), *options)["nodes"]
@@ -57,7 +57,7 @@ def eventually(attempt: Callable[[], T], *passing: type[Exception]) -> T:
     return attempt()
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     lowest, highest = map(int, os.environ.get("BRANCHGRAPH_PORTS", "10000-19999").split("-"))
     while True:
         first = random.randrange(lowest, highest - count)
