@@ -1,0 +1,188 @@
+"""The guarantees at their edges, on a cluster of its own, since these tests write to main."""
+
+import shutil
+import subprocess
+import uuid
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from cluster import Cluster, eventually
+from reading import props, set_flow
+
+from branchgraph import (
+    Branch,
+    Conflict,
+    Database,
+    InvalidArgument,
+    NotFound,
+    OutcomeUnknown,
+    StillLinked,
+    Transaction,
+    Unavailable,
+)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    started = Cluster(tmp_path_factory.mktemp("promises") / "cluster", "--own-addresses")
+    yield started
+    started.down()
+    shutil.rmtree(started.folder)
+
+
+@pytest.fixture(params=["several shards", "one shard"])
+def anywhere(request: pytest.FixtureRequest, db: Database) -> Branch:
+    main = db.branch("main")
+    return main if request.param == "several shards" else main.fork(uuid.uuid4().hex)
+
+
+def create(branch: Branch, count: int) -> list[str]:
+    ids = [uuid.uuid4().hex for _ in range(count)]
+    with branch.transaction("strong") as tx:
+        for id in ids:
+            tx.create(id, props={"flow": 0})
+    return ids
+
+
+@contextmanager
+def cut_off(cluster: Cluster, node: int) -> Iterator[None]:
+    """Parts a node from its peers. Clients, which connect from 127.0.0.1, still reach it."""
+    hosts, ports = zip(*(each["address"].split(":") for each in cluster.nodes), strict=True)
+    others = "{" + ",".join(host for host in hosts if host != hosts[node]) + "}"
+    table = f"inet branchgraph_test_{ports[0]}"
+    rules = "".join(
+        f"ip saddr {source} ip daddr {target} tcp {end} {ports[0]}-{int(ports[-1]) + 9} drop\n"
+        for source, target in ((hosts[node], others), (others, hosts[node]))
+        for end in ("sport", "dport")
+    )
+    script = f"table {table} {{\nchain cut {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", *table.split()], check=True)
+
+
+def may_filter_packets() -> bool:
+    listing = ["nft", "list", "tables"]
+    return bool(shutil.which("nft")) and not subprocess.run(listing, capture_output=True).returncode
+
+
+def test_any_text_of_up_to_512_bytes_is_an_id(anywhere: Branch) -> None:
+    prefix = uuid.uuid4().hex
+    ids = [prefix + end for end in ("", " ", "\0", "\0\0", "é", "e\u0301", "😀", "é" * 240)]
+    with anywhere.transaction("strong") as tx:
+        for id in ids:
+            tx.create(id, props={"id": id})
+            tx.link(ids[0], id[32:40] + "t", id, key="")
+    with anywhere.transaction("weak") as tx:
+        assert [props(tx, id)["id"] for id in ids] == ids
+        assert sorted(link.target for link in tx.links_from(ids[0])) == sorted(ids)
+        assert [link.target for link in tx.links_from(ids[0], type="\0t")] == [ids[2]]
+    with pytest.raises(InvalidArgument):
+        anywhere.run(lambda tx: tx.create(ids[-1] + "x"))
+
+
+def test_a_transaction_holds_exactly_100_000_edits(anywhere: Branch) -> None:
+    (id,) = create(anywhere, 1)
+    with anywhere.transaction("weak") as tx:
+        for flow in range(1, 100_001):
+            tx.set(id, {"flow": flow})
+        with pytest.raises(InvalidArgument):
+            tx.set(id, {"flow": -1})
+    assert props(anywhere, id) == {"flow": 100_000}
+
+
+@pytest.mark.parametrize(
+    ("read", "write"),
+    [
+        (lambda tx, id: tx.get(id), lambda tx, id: tx.set(id, {"flow": 1})),
+        (lambda tx, id: tx.get(id, content=True), lambda tx, id: tx.set_content(id, b"x")),
+        (lambda tx, id: tx.get(id + "new"), lambda tx, id: tx.create(id + "new")),
+        (lambda tx, id: list(tx.links_to(id)), lambda tx, id: tx.link("root", "t", id)),
+        (lambda tx, id: tx.traverse(id, type="t"), lambda tx, id: tx.link(id, "t", "root")),
+    ],
+    ids=["props", "content", "absence", "incoming links", "traversal"],
+)
+def test_write_skew_and_phantoms_are_refused(
+    anywhere: Branch,
+    read: Callable[[Transaction, str], object],
+    write: Callable[[Transaction, str], object],
+) -> None:
+    left, right = create(anywhere, 2)
+    first, second = anywhere.transaction("strong"), anywhere.transaction("strong")
+    read(first, left)
+    read(second, right)
+    write(first, right)
+    write(second, left)
+    first.commit()
+    with pytest.raises(Conflict):
+        second.commit()
+
+
+def test_weak_transactions_leave_no_link_dangling(anywhere: Branch) -> None:
+    source, gone, linked = create(anywhere, 3)
+    linker, deleter = anywhere.transaction("weak"), anywhere.transaction("weak")
+    linker.link(source, "t", gone)
+    deleter.delete(linked)
+    assert linker.get(gone) is not None
+    assert deleter.get(linked) is None
+    with anywhere.transaction("weak") as tx:
+        tx.delete(gone)
+        tx.link(source, "t", linked)
+    with pytest.raises(NotFound):
+        linker.commit()
+    with pytest.raises(StillLinked):
+        deleter.commit()
+
+
+def test_a_stamp_holds_exactly_the_commits_up_to_it(anywhere: Branch) -> None:
+    ids = create(anywhere, 32)
+    with ThreadPoolExecutor(8) as pool:
+        stamps = list(pool.map(lambda id: set_flow(anywhere, 1, id), ids))
+    assert len(set(stamps)) == len(ids)
+    for at in (stamps[16] - 1, stamps[16]):
+        fork = anywhere.fork(uuid.uuid4().hex, at=at)
+        for tx in (anywhere.transaction("weak", at=at), fork.transaction("weak")):
+            assert [props(tx, id)["flow"] for id in ids] == [int(each <= at) for each in stamps]
+
+
+def test_strong_transactions_that_link_to_one_hub_never_conflict(anywhere: Branch) -> None:
+    hub, *spokes = create(anywhere, 129)
+
+    def attach(spoke: str) -> None:
+        with anywhere.transaction("strong") as tx:
+            assert tx.get(hub) is not None
+            tx.link(spoke, "drains_to", hub)
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(attach, spokes))
+    assert sorted(anywhere.run(lambda tx: tx.traverse(hub, "in"))) == sorted(spokes)
+
+
+@pytest.mark.skipif(not may_filter_packets(), reason="needs nft, and the right to use it")
+def test_a_cut_off_node_serves_weak_reads_only_and_holds_nobody_up(cluster: Cluster) -> None:
+    majority = cluster.connect(node=1).branch("main")
+    alone = cluster.connect(node=0, timeout=4).branch("main")
+    (id,) = create(majority, 1)
+
+    with cut_off(cluster, 0):
+        after = eventually(lambda: set_flow(majority, 2, id), Unavailable)
+        root, stale = alone.transaction("weak").get_many(["root", id])
+        assert root is not None
+        assert stale is None or stale.props == {"flow": 0}
+        with pytest.raises(Unavailable):
+            alone.transaction("weak", after=after).get(id)
+        with pytest.raises(Unavailable):
+            alone.transaction("strong").get(id)
+        with pytest.raises((Unavailable, OutcomeUnknown)):
+            set_flow(alone, 3, id)
+        # Each new client begins on a random node.
+        with ThreadPoolExecutor(12) as pool:
+            digests = pool.map(lambda _: cluster.connect().branch("main").digest(), range(12))
+            assert {each.digest for each in digests} == {majority.digest().digest}
+
+    healed = eventually(lambda: props(alone.transaction("weak", after=after), id), Unavailable)
+    assert healed == {"flow": 2}
