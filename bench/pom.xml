@@ -18,10 +18,6 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
-      <artifactId>branchgraph-pump</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-client</artifactId>
     </dependency>
     <dependency>
