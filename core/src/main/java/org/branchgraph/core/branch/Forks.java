@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,12 @@ record Forks(Gateway gateway) {
             gateway,
             request.getRequestId(),
             deadline,
-            update -> add(update, fork, request.getNamesList()))
+            update -> {
+              if (request.getAt() == 0 && !parent.getMirror() && point.stamp() < update.horizon()) {
+                throw UNAVAILABLE.because("the fork took longer than retention; try again");
+              }
+              return add(update, fork, request.getNamesList());
+            })
         .getBranchesList();
   }
 

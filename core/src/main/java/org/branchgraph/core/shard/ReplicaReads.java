@@ -2,6 +2,7 @@ package org.branchgraph.core.shard;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ final class ReplicaReads {
     }
     awaitSettled(layer, spans, settled);
     requireReadable(layer, spans, stamp, request.getPinned());
+    if (request.hasCatalogVersion()
+        && request.getCatalogVersion() < replica.horizon().getCatalogVersion()) {
+      throw WRONG_SHARD.because("this node's copy of the catalog is too old for that stamp");
+    }
     replica.load().noteRead();
 
     Shard shard = replica.shard();

@@ -284,6 +284,7 @@ final class ShardState {
     private void raiseHorizon(Horizon horizon) {
       Horizon.Builder raised = next.getHorizonBuilder();
       raised.setReads(Math.max(raised.getReads(), horizon.getReads()));
+      raised.setCatalogVersion(Math.max(raised.getCatalogVersion(), horizon.getCatalogVersion()));
       if (horizon.getPruned() > 0 && horizon.getPruned() >= raised.getPruned()) {
         raised.setPruned(horizon.getPruned());
         raised.setHolds(horizon.getHolds()).setScanDue(horizon.getScanDue());

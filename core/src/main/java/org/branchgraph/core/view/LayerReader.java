@@ -29,7 +29,13 @@ final class LayerReader {
    * valid until then.
    */
   ReadReply read(ReadRequest request, Deadline deadline, boolean impatient) {
-    return router.routed(deadline, map -> read(map, request, deadline, impatient));
+    return router.routed(deadline, map -> read(map, dated(request, map), deadline, impatient));
+  }
+
+  private static ReadRequest dated(ReadRequest request, CatalogView map) {
+    return request.hasCatalogVersion()
+        ? request.toBuilder().setCatalogVersion(map.version()).build()
+        : request;
   }
 
   private ReadReply read(

@@ -33,8 +33,12 @@ public final class ViewReader {
   public List<Page> read(
       View view, List<Span> spans, int limit, boolean content, Deadline deadline) {
     InheritedRead inherited = inherited(view.inherited(), spans, limit, content, deadline);
-    ReadRequest own = view.top().request(spans, limit, content).build();
-    return inherited.under(readLayer(own, deadline).getPagesList());
+    ReadRequest.Builder own = view.top().request(spans, limit, content);
+    if (view.top().pinned() && !view.top().isUnborn()) {
+      // Filled in for each try, so that afterwards this node's catalog knows if the pin is gone.
+      own.setCatalogVersion(0);
+    }
+    return inherited.under(readLayer(own.build(), deadline).getPagesList());
   }
 
   /** Visits every live record of a span, however large. The visitor may wait. */

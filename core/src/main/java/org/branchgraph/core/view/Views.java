@@ -3,6 +3,7 @@ package org.branchgraph.core.view;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.List;
 import java.util.function.Function;
@@ -97,8 +98,7 @@ public final class Views {
   /** The branch at a stamp that a user gave. */
   public View at(Branch branch, long stamp, Deadline deadline) {
     if (branch.getMirror()) {
-      boolean known = branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp);
-      if (!known) {
+      if (!isPublished(branch, stamp)) {
         catalog.refresh(deadline);
       }
       return View.of(catalog.view(), branch(branch.getId(), deadline), stamp);
@@ -131,6 +131,11 @@ public final class Views {
   public void requireStillKept(Branch branch, View view) {
     CatalogView now = catalog.view();
     long stamp = view.stamp();
+    if (branch.getMirror()
+        && stamp > branch.getForkedAt()
+        && !isPublished(now.branch(branch.getId()), stamp)) {
+      throw UNAVAILABLE.because("the mirror has moved on from stamp " + stamp + "; read it again");
+    }
     if (view.top().pinned()
         && !branch.getMirror()
         && stamp < now.horizon()
@@ -138,6 +143,11 @@ public final class Views {
         && !isPinned(now, branch, stamp)) {
       throw EXPIRED.because("stamp " + stamp + " is past retention, and its tag is gone");
     }
+  }
+
+  private static boolean isPublished(@Nullable Branch mirror, long stamp) {
+    return mirror != null
+        && mirror.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp);
   }
 
   private static boolean isPinned(CatalogView catalog, Branch branch, long stamp) {

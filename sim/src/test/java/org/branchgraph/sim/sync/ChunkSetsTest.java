@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
@@ -16,9 +17,16 @@ import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.RunStatus.State;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.junit.jupiter.api.Test;
 
 /** Sync through exported chunks, and the executions that a simpler design gets wrong. */
@@ -115,6 +123,41 @@ class ChunkSetsTest {
           pair.sync(0, "main");
           pair.target.age();
           pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void nodeWithAnOldCatalogDoesNotReadAMirrorAtAStampThatWasPruned() {
+    Pair.play(
+        4,
+        SimSpec.of(3).withRetention(3000),
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          pair.source.branch("main").write(tx -> tx.set("r0", Map.of("flow", 9)));
+          pair.sync(0, "main");
+          Graph first = pair.source.graph("main");
+          SimCluster target = pair.target.cluster;
+          SimNode stale = target.node(2);
+          SimBranch mirror = target.client(stale).branch("origin/main");
+          SimClient others = target.client(target.node(0), target.node(1));
+          pair.world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      from.equals(stale.address())
+                              && Frames.isRequest(frame)
+                              && Frames.slot(frame) == Exchange.CONTROL_SLOT
+                          ? Tap.DROP
+                          : 0);
+          for (long flow = 10; flow < 14; flow++) {
+            Map<String, Long> props = Map.of("flow", flow);
+            pair.source.branch("main").write(tx -> tx.set("r0", props));
+            pair.pump.sync(others.remote(), "", List.of("main"), 0, moved -> {});
+            pair.world.sleep(15_000);
+          }
+          ErrorCode error =
+              ClientError.codeOf(() -> assertThat(Site.graph(mirror.weak())).isEqualTo(first));
+          assertThat(error).isIn(null, ErrorCode.UNAVAILABLE);
         });
   }
 

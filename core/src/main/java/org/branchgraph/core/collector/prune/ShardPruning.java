@@ -145,8 +145,13 @@ final class ShardPruning {
     finds.tombstones.stream()
         .filter(each -> !inherited.contains(each.getKey()))
         .forEach(removals::add);
-    if (!removals.isEmpty() && replica.horizon().getReads() < horizon) {
-      log(Upkeep.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
+    long version = holds.catalog().version();
+    Horizon logged = replica.horizon();
+    if (!removals.isEmpty()
+        && (logged.getReads() < horizon || logged.getCatalogVersion() < version)) {
+      log(
+          Upkeep.newBuilder()
+              .setHorizon(Horizon.newBuilder().setReads(horizon).setCatalogVersion(version)));
     }
     for (List<Version> some : Lists.partition(removals, REMOVALS_PER_ENTRY)) {
       Rewrite.Builder rewrite =
