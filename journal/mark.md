@@ -42,3 +42,17 @@ Keeping incoming links in a column of their own would remove the first.
 
 Several workers are used only when one lacks the memory. They have been run in the simulation, not timed.
 A river that changes workers at every hop costs a message for each.
+
+## The first version, on a busy machine
+
+Three nodes on 12 cores of a 32-core Xeon virtual machine whose other cores were overloaded. The graph
+is a river of 3.3 million entities and 9.9 million links, 100,000 deep. Times are those of `gc run`.
+
+| Pass | Seconds | Rate |
+| --- | --- | --- |
+| One branch, no garbage | 3.8 to 3.9 | 2.5 million links/s |
+| 3,000 forks, no garbage, just after they were written | 5.2 to 6.0 | 1.7 to 1.9 million links/s |
+| 3,000 forks, 3 entities to remove in each | 9.5 | |
+
+With 16 clients committing, a pass took about 18 s, and their p99 was 12.8 and 8.7 ms against 12.9 and
+8.0 ms without one.

@@ -41,7 +41,7 @@ drains them first, and a handover that times out ends the term.
 A profile at 1,500 entries a second put 40% of a node's samples on the socket's thread, 34% on the
 library's log threads and 10% on its apply threads. Most of that is the kernel: wake-ups, sends and
 syncs. A 16 KB entry costs little more than one of 200 bytes. The lever is commands per entry, which
-is the shard's business. Current figures are in [replication](../docs/replication.md).
+is the shard's business. The figures are at the end.
 
 An idle node with 24 replicas took about 4% of a core besides the JIT compiler, which misses the aim of
 3%. Half of that is the empty entry that each leader logs every second at a moment of its own: when a
@@ -69,3 +69,23 @@ Segments were first filled with zeros 256 KiB at a time. The benchmark then show
 each commit. Linux had cached each of those writes as one folio, and counted the whole of it as dirty for
 every sync of 700 bytes. Filling a page at a time brought a sync from 256 KB to 4 KB. The time that a
 sync takes did not measurably change.
+
+## Measurements
+
+Three processes with two cores each and 24 groups, on one 32-core Xeon virtual machine that was busy
+with other work. Each entry was applied as one RocksDB write, by a throwaway driver that is not in the
+repository. CPU is summed over the three processes. Two runs, of 6 and 8 s, after a warm-up.
+
+| Entries a second | CPU per entry | Commit p50 | Commit p99 |
+|---|---|---|---|
+| 5,000 of 200 B | 0.58, 0.71 ms | 5.0, 1.6 ms | 23, 9 ms |
+| 1,000 of 200 B | 1.55, 1.61 ms | 2.8, 1.4 ms | 10, 10 ms |
+| 2,400 of 16 KB | 1.16, 1.45 ms | 17, 1.9 ms | 166, 25 ms |
+
+| What | Measured |
+|---|---|
+| Idle node, 24 replicas, each group logging once a second | About 4% of a core, not counting the JIT compiler; about 2% if a leader's groups log at the same moment |
+| Threads | Five for each replica, fixed by the library |
+| New leader after a kill, a pause or a cut, under load | 1.2 to 1.3 s; up to 2.0 s just after a survivor's restart |
+| A cut-off node applies again after the heal | 0.2 to 1.2 s |
+| Snapshot of 2.3 GB under load | 48 s |

@@ -55,7 +55,7 @@ records on each of three replicas. Before the last change its profile was 43% th
 it was not profiled after. Splitting the mirror showed no gain for the whole graph on these shared cores.
 Storing the hash next to the header, so that one seek finds both, is what to try next.
 
-3,000 scenarios with 100 edits each took 10.3 s, and 2.7 s when nothing had changed. One hub of 900,000
+One prop of 1,000 entities took 1.2 s. 3,000 scenarios with 100 edits each took 10.3 s, and 2.7 s when nothing had changed. One hub of 900,000
 new links took 51 s on the busier cores, since one hash cannot be sliced.
 
 ## Wrong guesses

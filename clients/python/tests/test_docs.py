@@ -13,8 +13,8 @@ from cluster import LAUNCHER, NODES, free_ports
 ROOT = LAUNCHER.parent
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
 
-# The client is on the path already, and the demo and the tests are run elsewhere.
-NOT_RUN = re.compile(r"^(pip install|export PYTHONPATH|\./branchgraph demo|\./test).*$", re.M)
+# These would change the machine, or run this test again.
+NOT_RUN = re.compile(r"^(pip install|export PYTHONPATH|mvn |\./test).*$", re.M)
 
 
 class Reader:

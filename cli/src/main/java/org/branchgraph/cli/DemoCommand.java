@@ -88,7 +88,7 @@ final class DemoCommand implements Callable<Integer> {
         Synced     %,d changed records to the partner
         Compared   %d branches with their mirrors: the digests match
 
-        Next: `./branchgraph up --dir cluster` starts a cluster that stays.
+        Next: `./branchgraph up --dir data/basin` starts a cluster that stays.
         """,
         workload.graph().entities(),
         workload.branches().count(),
