@@ -1,0 +1,39 @@
+package org.branchgraph.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Short runs of each scenario, on real nodes. */
+class TortureTest {
+  @Test
+  void promisesHoldUnderFaults() {
+    assertThat(torture("mixed", "--seconds=30").get("faults").asInt()).isPositive();
+  }
+
+  @Test
+  void revivedGarbageSurvivesAndTheRestGoes() {
+    JsonNode counts = torture("collector", "--seconds=10", "--scale=0.02", "--faults=kill");
+    assertThat(counts.get("groups_collected").asInt()).isPositive();
+  }
+
+  @Test
+  void aSyncThroughCrashesNeverShowsHalfAnOwner() {
+    assertThat(torture("sync", "--scale=0.01").get("faults").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void linksToAHubNeverConflict() {
+    JsonNode counts = torture("hub", "--seconds=4", "--scale=0.005");
+    assertThat(counts.get("strong_commits").asInt()).isPositive();
+  }
+
+  private static JsonNode torture(String... arguments) {
+    Cli run =
+        Cli.run(Stream.concat(Stream.of("torture", "--json"), Stream.of(arguments)).toArray());
+    assertThat(run.exitCode()).as(run.err() + run.out()).isZero();
+    return run.document().get("counts");
+  }
+}
