@@ -49,9 +49,14 @@ class PlacementTest {
       leads.merge(nodes.getFirst().getAddress(), 1, Integer::sum);
       nodes.forEach(node -> holds.merge(node.getAddress(), 1, Integer::sum));
     }
-    assertThat(leads.values()).hasSize(hosts * nodesPerHost).containsOnly(2);
-    assertThat(holds.values()).allMatch(count -> count >= 5 && count <= 7);
-    assertThat(view.shardsOf(Charter.MAIN_ID)).hasSize(hosts * nodesPerHost);
+    int founders = hosts * nodesPerHost;
+    int mainShards = Math.min(founders, 256);
+    assertThat(view.shardsOf(Charter.MAIN_ID)).hasSize(mainShards);
+    assertThat(leads.values()).hasSize(founders).isSubsetOf(1, 2);
+    assertThat(leads.values()).filteredOn(count -> count == 2).hasSize(mainShards);
+    double mean = 3.0 * (founders + mainShards) / founders;
+    assertThat(holds.values())
+        .allMatch(count -> count >= Math.floor(mean) - 1 && count <= Math.ceil(mean) + 1);
   }
 
   @Test
