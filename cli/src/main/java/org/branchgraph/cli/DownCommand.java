@@ -27,7 +27,8 @@ final class DownCommand implements Callable<Integer> {
     long running = cluster.nodes().stream().filter(LocalNode::isRunning).count();
     cluster.down();
     output.result(
-        Map.of("stopped", running), "Stopped %d nodes in %s".formatted(running, cluster.dir()));
+        Map.of("stopped", running),
+        "Stopped %s in %s".formatted(Words.count(running, "node"), cluster.dir()));
     return 0;
   }
 }

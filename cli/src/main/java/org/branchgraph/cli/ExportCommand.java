@@ -30,9 +30,9 @@ final class ExportCommand implements Callable<Integer> {
           result,
           String.format(
               Locale.ROOT,
-              "Exported %,d entities and %,d links at stamp %d to %s.",
-              result.entities(),
-              result.links(),
+              "Exported %s and %s at stamp %d to %s.",
+              Words.entities(result.entities()),
+              Words.count(result.links(), "link"),
               result.stamp(),
               dir));
     }

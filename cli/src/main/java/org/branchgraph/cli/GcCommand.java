@@ -143,10 +143,10 @@ final class GcCommand {
                 .formatted(pass.getDeferred());
     return String.format(
         Locale.ROOT,
-        "Collected %,d entities in %.1f s, over %,d links.%s",
-        pass.getCollected(),
+        "Collected %s in %.1f s, over %s.%s",
+        Words.entities(pass.getCollected()),
         pass.getSeconds(),
-        pass.getLinks(),
+        Words.count(pass.getLinks(), "link"),
         deferred);
   }
 
@@ -158,6 +158,6 @@ final class GcCommand {
         pass.getGarbageCount() < pass.getCollected()
             ? "; the first %,d are listed".formatted(pass.getGarbageCount())
             : "";
-    return text + "%,d entities would be collected%s.".formatted(pass.getCollected(), cut);
+    return text + Words.entities(pass.getCollected()) + " would be collected" + cut + ".";
   }
 }

@@ -138,11 +138,13 @@ final class ImportCommand implements Callable<Integer> {
           result,
           String.format(
               Locale.ROOT,
-              "Imported %,d entities and %,d links, and attached %,d to root.%s",
-              result.entities(),
-              result.links(),
+              "Imported %s and %s, and attached %,d to root.%s",
+              Words.entities(result.entities()),
+              Words.count(result.links(), "link"),
               result.attached(),
-              result.skipped() == 0 ? "" : " Skipped " + result.skipped() + " links."));
+              result.skipped() == 0
+                  ? ""
+                  : " Skipped " + Words.count(result.skipped(), "link") + "."));
     }
     return 0;
   }

@@ -103,11 +103,11 @@ final class MergeCommand implements Callable<Integer> {
       return "Conflicts: %d. Nothing was changed; settle them, or pass --prefer source|target."
           .formatted(result.getConflictCount());
     }
-    return "%s %d entities and %d links of %s%s."
+    return "%s %s and %s of %s%s."
         .formatted(
             dryRun ? "Would change" : "Changed",
-            result.getEntities(),
-            result.getLinks(),
+            Words.entities(result.getEntities()),
+            Words.count(result.getLinks(), "link"),
             target,
             dryRun ? "" : " at stamp " + result.getStamp());
   }

@@ -42,12 +42,14 @@ final class StatusCommand implements Callable<Integer> {
   private String summary(ClusterStatus status) {
     StringBuilder text = new StringBuilder(status.getHealthy() ? "Healthy" : "NOT HEALTHY");
     text.append(
-        ": %d nodes, %d shards of %d replicas, %d branches, retention %s, lag %d ms\n"
+        ": %s, %s of %s, %s, retention %s, lag %d ms\n"
             .formatted(
-                status.getNodesCount(),
-                status.getShardsList().stream().filter(shard -> shard.getId() != 0).count(),
-                status.getReplicas(),
-                status.getBranches(),
+                Words.count(status.getNodesCount(), "node"),
+                Words.count(
+                    status.getShardsList().stream().filter(shard -> shard.getId() != 0).count(),
+                    "shard"),
+                Words.count(status.getReplicas(), "replica"),
+                Words.count(status.getBranches(), "branch", "branches"),
                 Durations.format(Duration.ofMillis(status.getRetentionMillis())),
                 status.getLagMillis()));
     List<String> problems = status.getProblemsList();

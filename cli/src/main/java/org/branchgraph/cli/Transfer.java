@@ -72,11 +72,10 @@ final class Transfer {
   }
 
   private static String size(Moved moved) {
-    return String.format(
-        Locale.ROOT,
-        "%,d records in %,d chunks, %,d bytes",
-        moved.records(),
-        moved.chunks(),
-        moved.bytes());
+    return "%s in %s, %s"
+        .formatted(
+            Words.count(moved.records(), "record"),
+            Words.count(moved.chunks(), "chunk"),
+            Words.count(moved.bytes(), "byte"));
   }
 }

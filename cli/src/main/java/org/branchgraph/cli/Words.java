@@ -1,0 +1,21 @@
+package org.branchgraph.cli;
+
+import java.util.Locale;
+
+/** Numbers with their nouns. */
+final class Words {
+  private Words() {}
+
+  static String entities(long number) {
+    return count(number, "entity", "entities");
+  }
+
+  /** For nouns whose plural adds an s. */
+  static String count(long number, String noun) {
+    return count(number, noun, noun + "s");
+  }
+
+  static String count(long number, String one, String many) {
+    return String.format(Locale.ROOT, "%,d %s", number, number == 1 ? one : many);
+  }
+}
