@@ -163,6 +163,8 @@ public final class Membership {
       admission.meet(request.getAsker());
       throw UNAVAILABLE.because("node " + self.getName() + " is starting");
     }
+    // After a crash this node's copy may be so old that it names nobody who knows the catalog.
+    parts.catalog().introduce(request.getAsker());
     Rules rules = Roster.rules(parts.catalog().view());
     NodeReport.Builder report =
         NodeReport.newBuilder()

@@ -61,6 +61,7 @@ final class StrongSnapshot implements Snapshot {
 
   @Override
   public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    gateway.clock().requireAgreed();
     InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
     boolean first = stamp == 0;
     long lowest = Math.max(after, gateway.transactions().floor());

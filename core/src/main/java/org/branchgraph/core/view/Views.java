@@ -23,6 +23,9 @@ public final class Views {
   /** A new leader's stamps run up to half of this ahead of the clock. */
   private static final long FUTURE_MAX = 3 * Stamps.SECOND;
 
+  /** A stamp this near may be a real one, from before the nodes' clocks came to agree. */
+  private static final long SOON = 8 * Stamps.SECOND;
+
   private static final long NAME_REFRESH_MILLIS = 1000;
 
   private final Catalog catalog;
@@ -118,6 +121,9 @@ public final class Views {
   public void requirePast(long stamp) {
     if (stamp > clock.now() + FUTURE_MAX) {
       clock.requireAgreed();
+      if (stamp <= clock.now() + SOON) {
+        throw UNAVAILABLE.because("stamp " + stamp + " is ahead of this node's clock; try again");
+      }
     }
     if (stamp <= 0 || stamp > clock.now() + FUTURE_MAX) {
       throw INVALID_ARGUMENT.because(
