@@ -201,7 +201,8 @@ public final class Transaction {
         }
         // An edit that failed because of a stale read deserves another run, not an error.
         requireReadsHold(Math.max(basis.stamp(), gateway.clock().now()));
-        if (failure.kind() != CONFLICT) {
+        // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
+        if (failure.kind() != CONFLICT && failure.kind() != Failure.Kind.EXPIRED) {
           throw failure;
         } else if (deadline.passed()) {
           throw UNAVAILABLE.because("other commits kept changing these entities; try again");

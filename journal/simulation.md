@@ -1,0 +1,109 @@
+# The simulation, and whether it can fail
+
+## The problem
+
+Commit, fork, collection and sync fail in interleavings that real processes meet rarely and never
+twice. We wanted thousands of fault runs an hour, each of which can be played again.
+
+## Choices
+
+**The stand-in for Raft.** An oracle that hands entries to members would have been shorter, but each
+odd state (a deposed leader, a tail that is kept or lost) would then exist only if we thought of it. A
+small real Raft produces them by itself. Only the election is a short cut: it happens in an instant
+among members that reach each other. It has a test of its own, and it checks its callers too: it was
+the one to notice a child shard that was opened before its state was flushed.
+
+**The store** is an immutable tree, so a cursor's snapshot and the state that a crash returns to each
+cost one reference. Its first `approximateBytes` scanned the range, which was about 15% of a run; the
+tree now keeps sums.
+
+**The judge.** Commits have stamps, and a snapshot is promised to hold exactly the commits up to its
+stamp. So no search for a serial order is needed: replay the commits in stamp order on a model of two
+sorted maps, and compare every answer. The ring, the reservoirs and the sluices are checked as well,
+because they rest on no stamp. The collector's commits are in no client's history, so garbage is kept
+out of the replay and has its own checks.
+
+**Each seed takes a random subset of the faults**, and of the workloads.
+
+## What it found
+
+The model test and the staged races passed on the core's first run. The campaign found these, each in
+2% of seeds or fewer, most of them around restarts:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A real stamp was refused as lying in the future. | A restarted node that had heard no other clock went on from its last time. | It answers `Unavailable` until its clock is agreed. |
+| A stamp expired at once. | The same stale clock gave it. Commits would have been born old too. | No commit or fork on such a node. |
+| A shard's stamps ran tens of seconds ahead. | By reading the code: a wiped node's wild clock could set the fence floor before it was corrected. | The floor waits for an agreed clock. |
+| After a restart a weak read missed commits from more than 5 s before. | It dropped back to a store that the log had not replayed yet. | A replaying replica offers no fallback. |
+| An open weak transaction got `Expired`. | It dropped back below another replica's horizon. | `Unavailable`; and it never drops below a horizon that it has read above. |
+| **A mirror showed a state that its source never had** (one seed of them all). | A node's catalog went back at a power cut, so it read an old published stamp. Pinned reads skip the horizon, and that stamp had been pruned. Deleted tags had the same hole. | A shard remembers by which catalog version it was pruned, and sends older readers to refresh. |
+| A node never reached a shard again, while `status` said healthy. | Its catalog went back to before the catalog's only member had moved, and named nobody who knew. | It asks whoever surveys it. |
+| A slow fork of the present, or a slow `add`, got `Expired`. | Its own internal stamp outlasted a 3 s retention. | It is retried. |
+| An exception in pruning. | A replica was removed while another was being pruned. | Skip it. |
+| A wiped node halted. | A collector call reached it before it had a catalog. | Refuse the call. |
+
+Wrong guesses of the tests, which were corrected: that a fork loses garbage which it only inherits; that
+wild clocks on one node at a time are one fault (a node reads its clock only at start, so they add up,
+and the fault now stays on one node); and that a strong read after the faults cannot conflict.
+
+Some 14,000 seeds of the campaign were played, in batches, each on the code of the moment; one takes
+about 0.85 s of a core. New kinds of failure kept coming to the end, at one to four a thousand seeds, so
+more seeds are still worth their time.
+
+## Planted bugs
+
+One at a time, in a scratch copy. "Named" is the staged tests, at their usual seeds. "Campaign" is its
+usual 200 seeds; a dash means that it was not tried. "Later" marks a bug that was missed at first, and is
+caught since the test was added or changed.
+
+| Bug | Named | Campaign |
+| --- | --- | --- |
+| The fork's shards promise nothing | caught | later |
+| A deposed leader's clock sets the fork point | caught | missed (100 seeds) |
+| A fork may stamp below its fork point | caught | – |
+| A follower serves a stamp that it has not closed | caught | – |
+| A new leader ignores the ceiling | later | caught, once strengthened |
+| Read locks do not stop writers | caught | caught |
+| A shard that was only read does not raise its clock | caught | later |
+| A strong read does not confirm leadership | caught | later |
+| Reads do not wait for prepares | later | caught |
+| Refusals are ignored | caught | caught |
+| A split drops refusals | caught | – |
+| A split hides outcomes | caught | – |
+| A split does not wait for prepares | caught | – |
+| Prepares are not stored | later | caught |
+| A split's child is opened unflushed | missed | caught |
+| A delete does not check its links at commit | caught | – |
+| The inherited cache ignores an entry's end | later | caught |
+| The sweep skips the fence | caught | caught |
+| Reads rescue nothing | caught | caught |
+| The deleting commit checks nothing | later | caught |
+| The sweep ignores youth | caught | – |
+| Pruning ignores forks and pins | caught | – |
+| An owner's hash is stored before its links | caught | – |
+| An owner that spans chunks gets its hash early | caught | – |
+| A run is published with chunks missing | caught | later |
+| An abandoned run is not erased | caught | – |
+
+The first test of the ceiling could not fail: its strong read confirmed leadership, and so went to the
+new leader. The campaign was blind wherever shards' stamps have to differ, because commits across shards
+level them within milliseconds; it now pushes single shards ahead, keeps deposed leaders in the dark,
+checks that no later commit is in a fork, and kills pumps halfway. A skipped fsync cannot be planted here,
+since the log on disk is not simulated.
+
+## Scale
+
+`ScaleTest`, one seed: two lanes a node, three idle branches a node, frames sent plus received in a
+second over 60 s. The logs' own traffic is not counted; it depends on replicas per node, not on nodes.
+
+| Nodes | Healthy after | Median node | Catalog's leader | Its bytes | The next leader, with the first one dead |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 0.4 s | 8.4 | 60 | 3 KB | 51 |
+| 100 | 0.4 s | 8.4 | 271 | 19 KB | 310 |
+| 1,000 | 0.4 s | 4.4 | 793 | 143 KB | 1,295 |
+
+An ordinary node's traffic is flat. The catalog leader's is not logarithmic. By the code, every node reads
+the clocks of the same five, and the collector's fence, which then ran on the catalog's leader, asks every
+node directly. At 800 small frames a second that was left as it is. Virtual time charges nothing for computing, so "healthy after" counts round trips
+only, and the processor time of the leader's planning round at 1,000 nodes is not measured here.
