@@ -140,10 +140,6 @@ public final class Replica implements StateMachine {
     return state.progress().getHorizon();
   }
 
-  public List<LayerState> layerStates() {
-    return state.layers();
-  }
-
   public Load load() {
     return load;
   }

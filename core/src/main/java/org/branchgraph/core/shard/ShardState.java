@@ -94,9 +94,7 @@ final class ShardState {
     return layers.getOrDefault(layer, LayerState.getDefaultInstance());
   }
 
-  List<LayerState> layers() {
-    return List.copyOf(layers.values());
-  }
+  
 
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   long safe(int layer) {
@@ -302,7 +300,7 @@ final class ShardState {
       MetaKeys childKeys = new MetaKeys(child.getId());
       found(batch, next.build().toBuilder().setShard(child));
       refusals.keySet().forEach(id -> storeRefusal(childKeys, id));
-      for (LayerState state : layers()) {
+      for (LayerState state : List.copyOf(layers.values())) {
         int layer = state.getLayer();
         if (Keys.firstPosition(layer + 1) > child.getFrom()) {
           batch.put(Column.META, childKeys.layer(layer), state.toByteArray());

@@ -43,8 +43,6 @@ final class Plan {
 
   record RawWrite(Version version) implements Step {}
 
-  record Requirement(String id) implements Step {}
-
   private final RecordSource source;
 
   /** False for a preview on a snapshot that may be stale, where the commit will judge instead. */
@@ -85,7 +83,6 @@ final class Plan {
       switch (step) {
         case UserEdit(Edit edit) -> apply(edit);
         case RawWrite(Version version) -> writeRaw(version);
-        case Requirement(String id) -> require(id, true);
       }
     }
     fetched.clear();

@@ -153,10 +153,6 @@ public final class Transaction {
     add(new Plan.RawWrite(version));
   }
 
-  public void requireExists(String id) {
-    add(new Plan.Requirement(id));
-  }
-
   private void add(Plan.Step step) {
     if (snapshot instanceof FixedSnapshot) {
       throw INVALID_ARGUMENT.because(
