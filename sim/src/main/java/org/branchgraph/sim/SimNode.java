@@ -1,5 +1,6 @@
 package org.branchgraph.sim;
 
+import org.branchgraph.core.runtime.Done;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +97,7 @@ public final class SimNode implements Server {
   public void stop() {
     SimProcess process = host.process();
     if (process != null && node != null) {
-      CompletableFuture<Void> drained = node.drain();
+      CompletableFuture<Done> drained = node.drain();
       host.world()
           .await(
               this + " to drain",

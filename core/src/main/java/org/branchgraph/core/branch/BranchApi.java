@@ -65,7 +65,7 @@ public final class BranchApi {
   /** From this node's copy if the catalog is out of reach. */
   private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
     Deadline patience = deadline.within(Math.min(REFRESH_MILLIS, deadline.millisLeft() / 2));
-    gateway.lane().spawn(() -> catalog.refresh(patience)).settle();
+    catalog.refreshIfReachable(patience);
     List<Branch> page = catalog.view().branchesAfter(request.getCursor()).limit(PAGE).toList();
     BranchList.Builder list = BranchList.newBuilder();
     page.forEach(branch -> list.addBranches(describe(branch.getId())));

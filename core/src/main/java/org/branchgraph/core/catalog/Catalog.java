@@ -1,5 +1,6 @@
 package org.branchgraph.core.catalog;
 
+import org.branchgraph.core.runtime.Failure;
 import com.google.protobuf.MessageLite;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,6 +17,15 @@ public interface Catalog {
 
   /** Waits for a view with every update that was acknowledged before this call. */
   CatalogView refresh(Deadline deadline);
+
+  /** As {@link #refresh}, but makes do with this node's copy if that takes too long. */
+  default CatalogView refreshIfReachable(Deadline deadline) {
+    try {
+      return refresh(deadline);
+    } catch (Failure unreachable) {
+      return view();
+    }
+  }
 
   /**
    * Changes the catalog serializably. The body runs on a current view, and again whenever something

@@ -147,7 +147,7 @@ final class Admission {
       greeters.put(node.getAddress(), new Greeter(node, greeting.getClock() - clock.own()));
       foundIfAllAreHere();
     }
-    lane.spawn(() -> founded.await(lane.deadline(HOLD_MILLIS), "a cluster")).settle();
+    founded.endsBy(lane.deadline(HOLD_MILLIS));
     Welcome.Builder welcome = Welcome.newBuilder().setFounded(founded.isDone());
     Delta charter = founded.isDone() && isFounder(node) ? state.charter() : null;
     return (charter == null ? welcome : welcome.setCharter(charter)).build();

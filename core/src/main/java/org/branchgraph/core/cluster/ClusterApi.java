@@ -57,7 +57,7 @@ public final class ClusterApi {
   }
 
   private ClusterStatus status(Deadline deadline) {
-    lane.spawn(() -> catalog.refresh(deadline.within(REFRESH_MILLIS))).settle();
+    catalog.refreshIfReachable(deadline.within(REFRESH_MILLIS));
     return membership.status(lane);
   }
 

@@ -72,7 +72,7 @@ final class TimeKeeper {
     if (state.time() == 0) {
       settled.await();
     } else {
-      lane.spawn(() -> settled.await(lane.deadline(START_MILLIS), "other clocks")).settle();
+      settled.endsBy(lane.deadline(START_MILLIS));
     }
   }
 

@@ -110,7 +110,7 @@ final class Coordinator {
       }
     }
     Promise<Done> ended = pass.ended;
-    lane.spawn(() -> ended.await(lane.deadline(WAIT_MILLIS), "the pass")).settle();
+    ended.endsBy(lane.deadline(WAIT_MILLIS));
     Pass status = pass.status();
     return ended.isDone() || status.getPhase() != Pass.Phase.DONE
         ? status

@@ -128,7 +128,7 @@ public final class ChangeService {
             .or(() -> known.stream().filter(each -> !each.index().isDone()).findFirst())
             .orElseGet(() -> begin(replica, request));
     kept.putLast(best, true);
-    lane.spawn(() -> best.index().await(lane.deadline(BUILD_WAIT_MILLIS), "an index")).settle();
+    best.index().endsBy(lane.deadline(BUILD_WAIT_MILLIS));
     if (best.index().failure() != null) {
       throw best.index().failure();
     }

@@ -18,7 +18,6 @@ import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Router;
@@ -85,9 +84,13 @@ public final class Node {
   }
 
   /** Listens to the network, and founds, joins or resumes. Ends when the node {@link #isReady}. */
-  public CompletableFuture<Void> start() {
+  public CompletableFuture<Done> start() {
     host.network().listen(exchange.listener());
-    return run(membership::join);
+    return control.submit(
+        () -> {
+          membership.join();
+          return Done.DONE;
+        });
   }
 
   /** Whether it belongs to a cluster, and is not draining. */
@@ -106,30 +109,17 @@ public final class Node {
   }
 
   /** Sends clients elsewhere and hands over leadership. Ends within a few seconds. */
-  public CompletableFuture<Void> drain() {
-    return run(
-        () -> {
-          List<Promise<Done>> clients =
-              entrances.stream()
-                  .map(each -> control.on(each.lane(), () -> each.drain(CLIENTS_MILLIS)))
-                  .toList();
-          membership.drain(HAND_OVER_MILLIS);
-          Promise.awaitAll(clients);
-        });
+  public CompletableFuture<Done> drain() {
+    return control.submit(this::handOver);
   }
 
-  private CompletableFuture<Void> run(Runnable body) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    control.execute(() -> control.start(body).onDone(done -> pass(done, result)));
-    return result;
-  }
-
-  private static void pass(Promise<Done> done, CompletableFuture<Void> result) {
-    Failure failure = done.failure();
-    if (failure == null) {
-      result.complete(null);
-    } else {
-      result.completeExceptionally(failure);
-    }
+  private Done handOver() {
+    List<Promise<Done>> clients =
+        entrances.stream()
+            .map(each -> control.on(each.lane(), () -> each.drain(CLIENTS_MILLIS)))
+            .toList();
+    membership.drain(HAND_OVER_MILLIS);
+    Promise.awaitAll(clients);
+    return Done.DONE;
   }
 }

@@ -1,10 +1,13 @@
 package org.branchgraph.core.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** An event loop. Only {@link #execute} and {@link #nanos} may be called from other threads. */
+/**
+ * An event loop. Other threads may call only {@link #execute}, {@link #submit} and {@link #nanos}.
+ */
 public interface Lane extends Executor {
   /** Queues a task. Tasks from one thread run in order. One that throws stops the node. */
   @Override
@@ -54,6 +57,22 @@ public interface Lane extends Executor {
     Promise<T> result = new Promise<>();
     other.execute(() -> other.spawn(body).onDone(done -> execute(() -> result.follow(done))));
     return result;
+  }
+
+  /** Runs a fiber here, for a caller that is on no lane. Any thread may call. */
+  default <T> CompletableFuture<T> submit(Supplier<T> body) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    execute(() -> spawn(body).onDone(done -> pass(done, result)));
+    return result;
+  }
+
+  private static <T> void pass(Promise<T> done, CompletableFuture<T> result) {
+    Failure failure = done.failure();
+    if (failure == null) {
+      result.complete(done.await());
+    } else {
+      result.completeExceptionally(failure);
+    }
   }
 
   default Deadline deadline(long millis) {

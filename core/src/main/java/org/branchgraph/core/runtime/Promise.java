@@ -93,21 +93,21 @@ public final class Promise<T> {
 
   /** As {@link #await()}, but gives up at the deadline. The work itself goes on. */
   public T await(Deadline deadline, String awaited) {
-    if (isDone()) {
-      return await();
+    if (!endsBy(deadline)) {
+      throw Failure.Kind.UNAVAILABLE.because("timed out waiting for " + awaited);
     }
-    Promise<T> bounded = new Promise<>();
-    bounded.follow(this);
-    deadline
-        .lane()
-        .schedule(
-            deadline.millisLeft(),
-            () -> {
-              if (!bounded.isDone()) {
-                bounded.fail(Failure.Kind.UNAVAILABLE.because("timed out waiting for " + awaited));
-              }
-            });
-    return bounded.await();
+    return await();
+  }
+
+  /** Suspends the calling fiber until this ends or the deadline passes, and says which. */
+  public boolean endsBy(Deadline deadline) {
+    if (!isDone()) {
+      Promise<Done> woken = new Promise<>();
+      onDone(unused -> woken.complete(Done.DONE));
+      deadline.lane().schedule(deadline.millisLeft(), () -> woken.complete(Done.DONE));
+      woken.await();
+    }
+    return isDone();
   }
 
   private void notifyListeners() {

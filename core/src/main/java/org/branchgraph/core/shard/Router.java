@@ -87,7 +87,7 @@ public final class Router {
           throw failure;
         }
         deadline.backOff(tries, failure);
-        lane.spawn(() -> catalog.refresh(deadline.within(FIRST_TRY_MILLIS))).settle();
+        catalog.refreshIfReachable(deadline.within(FIRST_TRY_MILLIS));
       }
     }
   }

@@ -64,12 +64,8 @@ public final class Views {
     if (find.apply(catalog.view()) == null) {
       return find.apply(catalog.refresh(deadline));
     }
-    try {
-      long patience = Math.min(NAME_REFRESH_MILLIS, deadline.millisLeft() / 2);
-      return find.apply(catalog.refresh(deadline.within(patience)));
-    } catch (Failure unreachable) {
-      return find.apply(catalog.view());
-    }
+    long patience = Math.min(NAME_REFRESH_MILLIS, deadline.millisLeft() / 2);
+return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
   }
 
   /** Holds every commit acknowledged before this call, and no commit can join it later. */

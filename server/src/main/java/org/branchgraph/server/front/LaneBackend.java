@@ -13,7 +13,6 @@ import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.server.lane.Lanes;
 
 /** Carries the web server's calls to a lane, and waits for them. */
 final class LaneBackend implements Backend {
@@ -55,8 +54,7 @@ final class LaneBackend implements Backend {
 
   private <T> T onLane(long millis, Function<Deadline, T> body) {
     try {
-      return Lanes.submit(frontend.lane(), () -> body.apply(frontend.lane().deadline(millis)))
-          .join();
+      return frontend.lane().submit(() -> body.apply(frontend.lane().deadline(millis))).join();
     } catch (CompletionException e) {
       Throwables.throwIfInstanceOf(Throwables.getRootCause(e), Failure.class);
       throw e;

@@ -7,8 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 
 /**
@@ -40,24 +38,6 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
-  /** Runs a fiber on a lane, for a caller that is on no lane. */
-  public static <T> CompletableFuture<T> submit(Lane lane, Supplier<T> body) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    lane.execute(
-        () ->
-            lane.spawn(body)
-                .onDone(
-                    done -> {
-                      Failure failure = done.failure();
-                      if (failure == null) {
-                        result.complete(done.await());
-                      } else {
-                        result.completeExceptionally(failure);
-                      }
-                    }));
-    return result;
-  }
-
   public List<Lane> all() {
     return List.copyOf(lanes);
   }
@@ -66,7 +46,7 @@ public final class Lanes implements AutoCloseable {
   public double longestDelaySeconds() {
     long start = System.nanoTime();
     List<CompletableFuture<Long>> reached =
-        lanes.stream().map(lane -> submit(lane, lane::nanos)).toList();
+        lanes.stream().map(lane -> lane.submit(lane::nanos)).toList();
     return reached.stream().mapToLong(time -> time.join() - start).max().orElse(0) / 1e9;
   }
 

@@ -34,14 +34,14 @@ class LanesTest {
     List<Integer> expected = IntStream.range(0, 10_000).boxed().toList();
     List<Integer> seen = new ArrayList<>();
     expected.forEach(i -> lane.execute(() -> seen.add(i)));
-    assertThat(Lanes.submit(lane, () -> seen).join()).isEqualTo(expected);
+    assertThat(lane.submit(() -> seen).join()).isEqualTo(expected);
   }
 
   @Test
   void losesNoWakeUp() {
     int rounds = 20_000;
     CompletableFuture<Integer> sum =
-        Lanes.submit(lane, () -> IntStream.range(0, rounds).map(i -> askOther()).sum());
+        lane.submit(() -> IntStream.range(0, rounds).map(i -> askOther()).sum());
     assertThat(sum.join()).isEqualTo(rounds);
   }
 
@@ -53,8 +53,7 @@ class LanesTest {
   void timersFireNoEarlierThanAskedThoughTheLaneIsBusy() {
     lane.execute(this::spin);
     CompletableFuture<Long> slept =
-        Lanes.submit(
-            lane,
+        lane.submit(
             () -> {
               long start = lane.nanos();
               lane.sleep(20);
@@ -71,8 +70,7 @@ class LanesTest {
   void offloadedWorkHandsBackItsFailure() {
     Failure refusal = Failure.Kind.EXPIRED.because("too old");
     CompletableFuture<Failure> met =
-        Lanes.submit(
-            lane,
+        lane.submit(
             () ->
                 lane.offload(
                         () -> {
