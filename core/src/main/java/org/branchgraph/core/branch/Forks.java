@@ -12,7 +12,8 @@ import java.util.Set;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
@@ -81,7 +82,7 @@ record Forks(Gateway gateway) {
         Layers.choose(update, gateway.lane().random(), fork.getParent(), names.size());
     for (int i = 0; i < ids.size(); i++) {
       Names.requireFree(update, names.get(i));
-      Lifecycle.put(update, fork.toBuilder().setId(ids.get(i)).setName(names.get(i)));
+      update.put(fork.toBuilder().setId(ids.get(i)).setName(names.get(i)));
     }
     return Receipt.newBuilder().addAllBranches(ids);
   }
@@ -90,14 +91,12 @@ record Forks(Gateway gateway) {
   static void requireKept(Catalog.Update update, int id, long stamp) {
     Branch branch = update.branch(id);
     if (branch == null || branch.getDeletedAt() != 0) {
-      throw NOT_FOUND.because("the branch has been deleted");
+      throw NoBranch.anyMore();
     }
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= update.horizon()
-                || update.rows(Table.PINS, id + "/").values().stream()
-                    .anyMatch(pin -> pin.getStamp() == stamp);
+            : stamp >= update.horizon() || Pins.hold(update, id, stamp);
     if (!kept && stamp != branch.getForkedAt()) {
       throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
     }

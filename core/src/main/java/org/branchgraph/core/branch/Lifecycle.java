@@ -38,10 +38,6 @@ public record Lifecycle(Gateway gateway) {
 
   private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
 
-  static void put(Catalog.Update update, Branch.Builder branch) {
-    update.put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
-  }
-
   static long expiry(Clock clock, long ttlMillis) {
     if (ttlMillis < 0 || ttlMillis > TTL_MILLIS_MAX) {
       throw INVALID_ARGUMENT.because("a time to live must be positive, and at most ten years");
@@ -109,7 +105,7 @@ public record Lifecycle(Gateway gateway) {
               if (request.hasWriters()) {
                 altered.clearWriters().addAllWriters(request.getWriters().getUsersList());
               }
-              put(update, altered);
+              update.put(altered);
               return branch.getId();
             });
   }
@@ -127,7 +123,7 @@ public record Lifecycle(Gateway gateway) {
 
   private LayerState setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {
     long epoch = Math.max(branch.getEpoch() + 1, gateway.clock().now());
-    put(update, branch.setEpoch(epoch));
+    update.put(branch.setEpoch(epoch));
     LayerState state =
         LayerState.newBuilder().setLayer(branch.getId()).setLife(life).setEpoch(epoch).build();
     update.put(UNTOLD, Integer.toString(branch.getId()), state);

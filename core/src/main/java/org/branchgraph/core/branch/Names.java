@@ -2,11 +2,11 @@ package org.branchgraph.core.branch;
 
 import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import java.util.regex.Pattern;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.graph.Limits;
 
 /** What branches and tags may be called. */
@@ -31,7 +31,7 @@ public final class Names {
   static Branch require(CatalogView view, String name) {
     Branch branch = view.branchNamed(name);
     if (branch == null) {
-      throw NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
+      throw NoBranch.named(name);
     }
     return branch;
   }

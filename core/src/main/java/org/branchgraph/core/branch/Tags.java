@@ -21,6 +21,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Deadline;
@@ -41,7 +42,7 @@ record Tags(Gateway gateway) {
     Branch branch = gateway.views().branch(request.getBranch(), deadline);
     caller.requireWriterOf(branch);
     long stamp = new Forks(gateway).closedAt(branch, request.getStamp(), deadline).stamp();
-    Pin pin = Pin.newBuilder().setBranch(branch.getId()).setStamp(stamp).build();
+    Pin pin = Pins.of(branch.getId(), stamp);
     return change(
         request,
         deadline,

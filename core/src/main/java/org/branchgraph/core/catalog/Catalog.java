@@ -1,11 +1,11 @@
 package org.branchgraph.core.catalog;
 
-import org.branchgraph.core.runtime.Failure;
 import com.google.protobuf.MessageLite;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 
 /** One lane's access to the catalog. */
 public interface Catalog {
@@ -48,6 +48,10 @@ public interface Catalog {
   /** A change in the making. Reads through it are guarded, and do not see its own writes. */
   interface Update extends CatalogView {
     <R extends MessageLite> void put(Table<R> table, String key, R row);
+
+    default void put(Branch.Builder branch) {
+      put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
+    }
 
     void remove(Table<?> table, String key);
 

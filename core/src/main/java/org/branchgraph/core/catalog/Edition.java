@@ -1,7 +1,5 @@
 package org.branchgraph.core.catalog;
 
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
-
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
@@ -167,7 +165,7 @@ final class Edition implements CatalogView {
   public Shard shardAt(long position) {
     Map.Entry<Long, Shard> entry = shardsByStart.floorEntry(position);
     if (entry == null || position >= entry.getValue().getTo()) {
-      throw NOT_FOUND.because("the branch has been deleted");
+      throw NoBranch.anyMore();
     }
     return entry.getValue();
   }

@@ -11,7 +11,6 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Stamps;
@@ -50,8 +49,7 @@ public final class Charter {
               .setFirstIncarnation(FIRST_INCARNATION)
               .setLastIncarnation(FIRST_INCARNATION));
     }
-    Branch main = Branch.newBuilder().setId(MAIN_ID).setName(MAIN).build();
-    update.put(Table.BRANCHES, Integer.toString(MAIN_ID), main);
+    update.put(Branch.newBuilder().setId(MAIN_ID).setName(MAIN));
 
     int mainShards = orElse(rules.getMainShards(), Math.min(nodes.size(), MAIN_SHARDS_MAX));
     int forkShards = orElse(rules.getForkShards(), nodes.size());

@@ -13,7 +13,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.view.Layer;
 
 /** Which stamps pruning has spared, according to one version of the catalog. */
@@ -55,9 +55,7 @@ public final class Retained {
     return pins.computeIfAbsent(
         branch.getId(),
         id ->
-            catalog.rows(Table.PINS, id + "/").values().stream()
-                .map(Pin::getStamp)
-                .collect(Collectors.toSet()));
+            Pins.on(catalog, id).values().stream().map(Pin::getStamp).collect(Collectors.toSet()));
   }
 
   private static Map<Integer, NavigableSet<Long>> findForkPoints(CatalogView catalog) {

@@ -2,7 +2,6 @@ package org.branchgraph.core.compare;
 
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
@@ -36,7 +36,7 @@ public final class Snapshots {
   public static Branch branch(CatalogView catalog, int id) {
     Branch branch = catalog.branch(id);
     if (branch == null) {
-      throw NOT_FOUND.because("the branch has been deleted");
+      throw NoBranch.anyMore();
     }
     return branch;
   }
@@ -104,8 +104,7 @@ public final class Snapshots {
                   .filter(branch -> glob.matches(branch.getName()))
                   .toList();
       if (matches.isEmpty()) {
-        throw NOT_FOUND.because(
-            "there is no branch '" + pattern + "'; see `branchgraph branch list`");
+        throw NoBranch.named(pattern);
       }
       matches.forEach(branch -> found.putIfAbsent(branch.getId(), branch));
     }

@@ -15,7 +15,7 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.compare.Retained;
@@ -55,7 +55,7 @@ public final class MergeApi {
 
   private static void releaseOrphans(Catalog.Update update) {
     for (String key : update.unguarded().rows(Table.PINS, "").keySet()) {
-      if (key.startsWith(OWNER, key.indexOf('/'))
+      if (Pins.isOwnedBy(key, OWNER)
           && update.unguarded().branch(Integer.parseInt(Splitter.on('/').splitToList(key).get(2)))
               == null) {
         update.remove(Table.PINS, key);
@@ -119,10 +119,7 @@ public final class MergeApi {
                 throw UNAVAILABLE.because(
                     "the merge took longer than retention to begin; try again");
               }
-              update.put(
-                  Table.PINS,
-                  key,
-                  Pin.newBuilder().setBranch(source.getId()).setStamp(stamp).build());
+              update.put(Table.PINS, key, Pins.of(source.getId(), stamp));
             });
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -35,7 +36,7 @@ final class MergeBase {
       Layer known = Delta.layerOf(base, layer.id());
       if ((known == null || known.stamp() < layer.stamp())
           && targetMarkers.get(i).stream().allMatch(old -> stamp(old) < layer.stamp())) {
-        Pin pin = Pin.newBuilder().setBranch(layer.id()).setStamp(layer.stamp()).build();
+        Pin pin = Pins.of(layer.id(), layer.stamp());
         markers.add(Records.of(key(layer.id()), pin));
       }
     }

@@ -1,7 +1,6 @@
 package org.branchgraph.core.shard;
 
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
@@ -322,7 +322,7 @@ public final class Replica implements StateMachine {
 
   void requireLive(int layer) {
     if (state.layer(layer).getLife() != LayerState.Life.LIVE) {
-      throw NOT_FOUND.because("the branch has been deleted");
+      throw NoBranch.anyMore();
     }
   }
 

@@ -62,7 +62,7 @@ final class Bookings {
     boolean placed = !arrival.isPlaced() && place(arrival, verdict, false);
     if (verdict.isWanted() && !placed && arrival.delivery().getSpool() == 0) {
       int spool = freeLayers.get().next();
-      Copies.put(update, Branch.newBuilder().setId(spool).setMirror(true));
+      update.put(Branch.newBuilder().setId(spool).setMirror(true));
       put(arrival, arrival.delivery().toBuilder().setSpool(spool));
     }
   }
@@ -90,7 +90,7 @@ final class Bookings {
       found(arrival, parent);
     } else if (verdict instanceof Verdict.Extend(Copies.Held held) && touched.add(held.layer())) {
       long epoch = Math.max(now, held.branch().getEpoch() + 2);
-      Copies.put(update, held.branch().toBuilder().setEpoch(epoch));
+      update.put(held.branch().toBuilder().setEpoch(epoch));
       Copies.put(update, held.layer(), held.copy().toBuilder().setWriter(arrival.key()));
       Delivery.Builder placed = arrival.delivery().toBuilder().setLayer(held.layer());
       put(arrival, placed.setEpoch(epoch).setErasing(!held.copy().getWriter().isEmpty()));
@@ -118,7 +118,7 @@ final class Bookings {
       branch.setParent(parent.layer());
       branch.setForkedAt(base.getStamp()).setSettledAt(base.getSettledAt());
     }
-    Copies.put(update, branch);
+    update.put(branch);
     Copies.add(
         update,
         layer,
@@ -136,7 +136,7 @@ final class Bookings {
     if (arrival.isPlaced() && arrival.delivery().equals(seen.delivery())) {
       long epoch = arrival.delivery().getEpoch() + 1;
       Branch branch = Snapshots.branch(update, arrival.delivery().getLayer());
-      Copies.put(update, branch.toBuilder().setEpoch(epoch));
+      update.put(branch.toBuilder().setEpoch(epoch));
       put(arrival, arrival.delivery().toBuilder().setEpoch(epoch).clearErasing());
     }
   }
@@ -207,7 +207,7 @@ final class Bookings {
         copy.clearOwedTo();
       }
     }
-    Copies.put(update, branch);
+    update.put(branch);
     Copies.put(update, branch.getId(), copy);
   }
 

@@ -70,10 +70,6 @@ final class Copies {
     return readable(catalog, origin + "/");
   }
 
-  static void put(Catalog.Update update, Branch.Builder branch) {
-    update.put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
-  }
-
   static void put(Catalog.Update update, int layer, Copy.Builder copy) {
     update.put(TABLE, Integer.toString(layer), copy.build());
   }
@@ -94,7 +90,7 @@ final class Copies {
   static void delete(Catalog.Update update, int layer, long now) {
     Branch branch = update.branch(layer);
     if (branch != null && branch.getDeletedAt() == 0) {
-      put(update, branch.toBuilder().setDeletedAt(now));
+      update.put(branch.toBuilder().setDeletedAt(now));
     }
   }
 

@@ -91,7 +91,7 @@ record Restorer(Gateway gateway, String origin) {
             .setName(branch.getName())
             .setSnapshot(Snapshots.of(copy.layer(), settledAt));
       }
-      Copies.put(update, branch);
+      update.put(branch);
       Copies.forget(update, copy.layer(), copy.copy());
     }
     return restored.build();

@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Stamps;
@@ -73,16 +74,17 @@ final class SyncPins {
         long last = held.getPublishedList().getLast();
         furthest.merge(held.getBranch().getId(), last, Math::max);
         if (!held.getName().isEmpty()) {
-          needed.add(pin(held.getBranch().getId(), last));
+          needed.add(Pins.of(held.getBranch().getId(), last));
         }
       }
     }
     for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
       Run run = unfinished.getRun();
-      needed.add(pin(run.getBase().getId(), run.getBaseStamp()));
-      run.getStopsList().forEach(stop -> needed.add(pin(run.getBranch().getId(), stop)));
+      needed.add(Pins.of(run.getBase().getId(), run.getBaseStamp()));
+      run.getStopsList().forEach(stop -> needed.add(Pins.of(run.getBranch().getId(), stop)));
     }
-    Map<String, Pin> mine = Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), this::isMine);
+    Map<String, Pin> mine =
+        Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), key -> Pins.isOwnedBy(key, infix));
     Map<Integer, Integer> newer = new HashMap<>();
     int released = 0;
     for (Map.Entry<String, Pin> entry : List.copyOf(mine.entrySet()).reversed()) {
@@ -100,10 +102,6 @@ final class SyncPins {
     return released;
   }
 
-  private boolean isMine(String key) {
-    return key.startsWith(infix, key.indexOf('/'));
-  }
-
   private boolean isForFiles() {
     return holdings.getCluster() == 0;
   }
@@ -111,11 +109,7 @@ final class SyncPins {
   private void put(int branch, String kind, long stamp) {
     String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp);
     if (update.get(Table.PINS, key) == null) {
-      update.put(Table.PINS, key, pin(branch, stamp));
+      update.put(Table.PINS, key, Pins.of(branch, stamp));
     }
-  }
-
-  private static Pin pin(int branch, long stamp) {
-    return Pin.newBuilder().setBranch(branch).setStamp(stamp).build();
   }
 }

@@ -10,10 +10,10 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Router;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ public final class Views {
   public Branch branch(String name, Deadline deadline) {
     Branch branch = lookUp(view -> view.branchNamed(name), deadline);
     if (branch == null) {
-      throw NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
+      throw NoBranch.named(name);
     }
     return branch;
   }
@@ -65,7 +65,7 @@ public final class Views {
       return find.apply(catalog.refresh(deadline));
     }
     long patience = Math.min(NAME_REFRESH_MILLIS, deadline.millisLeft() / 2);
-return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
+    return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
   }
 
   /** Holds every commit acknowledged before this call, and no commit can join it later. */
@@ -103,9 +103,10 @@ return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
       return View.of(catalog.view(), branch(branch.getId(), deadline), stamp);
     }
     requirePast(stamp);
-    boolean pinned = stamp == branch.getForkedAt() || isPinned(catalog.view(), branch, stamp);
+    boolean pinned =
+        stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);
     if (!pinned && stamp < clock.now() - catalog.view().retention()) {
-      pinned = isPinned(catalog.refresh(deadline), branch, stamp);
+      pinned = Pins.hold(catalog.refresh(deadline), branch.getId(), stamp);
       if (!pinned) {
         throw EXPIRED.because(
             "stamp " + stamp + " is past retention; a tag keeps a stamp for longer");
@@ -142,7 +143,7 @@ return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
         && !branch.getMirror()
         && stamp < now.horizon()
         && stamp != branch.getForkedAt()
-        && !isPinned(now, branch, stamp)) {
+        && !Pins.hold(now, branch.getId(), stamp)) {
       throw EXPIRED.because("stamp " + stamp + " is past retention, and its tag is gone");
     }
   }
@@ -150,10 +151,5 @@ return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
   private static boolean isPublished(@Nullable Branch mirror, long stamp) {
     return mirror != null
         && mirror.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp);
-  }
-
-  private static boolean isPinned(CatalogView catalog, Branch branch, long stamp) {
-    return catalog.rows(Table.PINS, branch.getId() + "/").values().stream()
-        .anyMatch(pin -> pin.getStamp() == stamp);
   }
 }

@@ -1,0 +1,26 @@
+package org.branchgraph.core.catalog;
+
+import java.util.SortedMap;
+
+/** Reads {@link Table#PINS}, the stamps that are kept readable beyond retention. */
+public final class Pins {
+  private Pins() {}
+
+  public static Pin of(int branch, long stamp) {
+    return Pin.newBuilder().setBranch(branch).setStamp(stamp).build();
+  }
+
+  /** The branch's pins, whoever owns them, by key. */
+  public static SortedMap<String, Pin> on(CatalogView catalog, int branch) {
+    return catalog.rows(Table.PINS, branch + "/");
+  }
+
+  public static boolean hold(CatalogView catalog, int branch, long stamp) {
+    return on(catalog, branch).values().stream().anyMatch(pin -> pin.getStamp() == stamp);
+  }
+
+  /** Whether the key goes on in this way after its branch, whichever that is. */
+  public static boolean isOwnedBy(String key, String owner) {
+    return key.startsWith(owner, key.indexOf('/'));
+  }
+}
