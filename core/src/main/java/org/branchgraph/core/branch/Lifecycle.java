@@ -3,7 +3,6 @@ package org.branchgraph.core.branch;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
-import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import java.time.Duration;
 import java.util.Comparator;
@@ -14,17 +13,13 @@ import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Charter;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.shard.Router;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.LayerStates;
 import org.branchgraph.core.transaction.Gateway;
 
 /**
@@ -149,22 +144,8 @@ public record Lifecycle(Gateway gateway) {
   }
 
   void tell(LayerState state, Deadline deadline) {
-    int layer = state.getLayer();
-    if (gateway.catalog().view().branch(layer) == null) {
-      return;
+    if (gateway.catalog().view().branch(state.getLayer()) != null) {
+      LayerStates.tell(gateway.router(), state, deadline);
     }
-    Upkeep upkeep = Upkeep.newBuilder().setLayer(state).build();
-    Router router = gateway.router();
-    router.onLayer(
-        layer,
-        deadline,
-        shard -> {
-          Shard now =
-              router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline).getShard();
-          if (now.getTo() < Math.min(shard.getTo(), Keys.firstPosition(layer + 1))) {
-            throw WRONG_SHARD.because("shard " + shard.getId() + " has been split");
-          }
-          return now;
-        });
   }
 }

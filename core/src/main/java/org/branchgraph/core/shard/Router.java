@@ -92,18 +92,7 @@ public final class Router {
     }
   }
 
-  /** Runs the work for each shard of a layer at once; all over again if one says it was split. */
-  public <T> List<T> onLayer(int layer, Deadline deadline, Function<Shard, T> work) {
-    return routed(
-        deadline,
-        map ->
-            Promise.awaitAll(
-                map.shardsOf(layer).stream()
-                    .map(shard -> lane.spawn(() -> work.apply(shard)))
-                    .toList()));
-  }
-
-  /** For {@link #onLayer}: the shard that answered holds all of the layer that it was taken to. */
+  /** For {@link #routed}: the shard that answered holds all of the layer that it was taken to. */
   public static ReplicaStatus requireUnsplit(int layer, Shard expected, ReplicaStatus status) {
     if (status.getShard().getTo() < Math.min(expected.getTo(), Keys.firstPosition(layer + 1))) {
       throw WRONG_SHARD.because("shard " + expected.getId() + " has been split");

@@ -4,7 +4,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -16,6 +15,8 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.LayerStates;
+import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
@@ -52,18 +53,11 @@ final class LayerWriter {
 
   /** Makes every shard of the layer refuse lower epochs. Returns a stamp as {@link #put} does. */
   long fence(Deadline deadline) {
-    LayerState.Builder state = LayerState.newBuilder().setLayer(layer).setEpoch(epoch);
-    Upkeep upkeep = Upkeep.newBuilder().setLayer(state).build();
-    return Collections.max(
-        router.onLayer(
-            layer,
-            deadline,
-            shard ->
-                Router.requireUnsplit(
-                        layer,
-                        shard,
-                        router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline))
-                    .getClock()));
+    LayerState state = LayerState.newBuilder().setLayer(layer).setEpoch(epoch).build();
+    return LayerStates.tell(router, state, deadline).stream()
+        .mapToLong(ReplicaStatus::getClock)
+        .max()
+        .orElseThrow();
   }
 
   private long rewrite(

@@ -12,14 +12,10 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Milestone;
-import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.shard.ReplicaStatus;
-import org.branchgraph.core.shard.Router;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.LayerStates;
 import org.branchgraph.core.transaction.Gateway;
 
 /**
@@ -123,22 +119,11 @@ public final class Burials {
   }
 
   private void tellShards(int layer, LayerState.Life life) {
-    Deadline deadline = gateway.lane().deadline(CALL_MILLIS);
-    if (!isBuried(gateway.catalog().view(), layer)) {
-      return;
+    if (isBuried(gateway.catalog().view(), layer)) {
+      LayerState state =
+          LayerState.newBuilder().setLayer(layer).setLife(life).setEpoch(Long.MAX_VALUE).build();
+      LayerStates.tell(gateway.router(), state, gateway.lane().deadline(CALL_MILLIS));
     }
-    LayerState.Builder state =
-        LayerState.newBuilder().setLayer(layer).setLife(life).setEpoch(Long.MAX_VALUE);
-    Upkeep upkeep = Upkeep.newBuilder().setLayer(state).build();
-    Router router = gateway.router();
-    router.onLayer(
-        layer,
-        deadline,
-        shard -> {
-          ReplicaStatus told =
-              router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline);
-          return Router.requireUnsplit(layer, shard, told);
-        });
   }
 
   private static String key(int layer) {
