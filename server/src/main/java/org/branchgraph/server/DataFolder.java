@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.branchgraph.raft.wal.Disk;
 
 /**
  * A node's folder, held by one process at a time.
@@ -81,7 +82,7 @@ final class DataFolder implements AutoCloseable {
   /** Makes the next start set the data aside, so that the node refills from its peers. */
   void distrust(String cause) throws IOException {
     Files.writeString(distrustMark(), cause + "\n", CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
-    sync(data());
+    Disk.syncFolder(data());
   }
 
   boolean hasSetDataAside() throws IOException {
@@ -147,9 +148,9 @@ final class DataFolder implements AutoCloseable {
         data(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     Files.createDirectories(store());
     Files.createDirectories(log());
-    sync(data());
-    sync(dir);
-    sync(dir.resolve(".."));
+    Disk.syncFolder(data());
+    Disk.syncFolder(dir);
+    Disk.syncFolder(dir.resolve(".."));
   }
 
   private Path data() {
@@ -158,12 +159,6 @@ final class DataFolder implements AutoCloseable {
 
   private Path distrustMark() {
     return data().resolve("distrusted");
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
-    }
   }
 
   @Override

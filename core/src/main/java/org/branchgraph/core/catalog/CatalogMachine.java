@@ -21,7 +21,6 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +71,12 @@ public final class CatalogMachine implements StateMachine {
     byte[] stored = store.get(Column.META, KeyRange.metaKey(GROUP, PROGRESS));
     progress = Protos.parse(CatalogProgress.parser(), stored == null ? new byte[0] : stored);
     verdicts.clear();
-    try (Cursor cursor = store.scan(KeyRange.ofKind(GROUP, VERDICTS))) {
-      for (; cursor.valid(); cursor.next()) {
-        StoredVerdict verdict = Protos.parse(StoredVerdict.parser(), cursor.value());
-        verdicts.put(verdict.getId(), verdict);
-      }
-    }
+    store.forEachValue(
+        KeyRange.ofKind(GROUP, VERDICTS),
+        value -> {
+          StoredVerdict verdict = Protos.parse(StoredVerdict.parser(), value);
+          verdicts.put(verdict.getId(), verdict);
+        });
   }
 
   void start(Function<StateMachine, ReplicatedLog> opener) {

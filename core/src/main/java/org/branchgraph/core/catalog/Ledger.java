@@ -18,7 +18,6 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
@@ -53,11 +52,8 @@ final class Ledger {
 
   void load() {
     List<RowChange> rows = new ArrayList<>();
-    try (Cursor cursor = store.scan(KeyRange.ofKind(group, ROWS))) {
-      for (; cursor.valid(); cursor.next()) {
-        rows.add(Protos.parse(RowChange.parser(), cursor.value()));
-      }
-    }
+    store.forEachValue(
+        KeyRange.ofKind(group, ROWS), value -> rows.add(Protos.parse(RowChange.parser(), value)));
     byte[] version = store.get(Column.META, KeyRange.metaKey(group, VERSION));
     recentBase = version == null ? 0 : Longs.fromByteArray(version);
     recent.clear();

@@ -9,7 +9,6 @@ import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +57,9 @@ final class NodeState {
 
   List<Tenancy> tenancies() {
     List<Tenancy> all = new ArrayList<>();
-    try (Cursor cursor = store.scan(KeyRange.ofKind(KeyRange.NODE_GROUP, TENANCIES))) {
-      for (; cursor.valid(); cursor.next()) {
-        all.add(Protos.parse(Tenancy.parser(), cursor.value()));
-      }
-    }
+    store.forEachValue(
+        KeyRange.ofKind(KeyRange.NODE_GROUP, TENANCIES),
+        value -> all.add(Protos.parse(Tenancy.parser(), value)));
     return all;
   }
 

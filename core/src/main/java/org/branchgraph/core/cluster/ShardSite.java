@@ -14,7 +14,6 @@ import org.branchgraph.core.shard.Load;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +135,6 @@ final class ShardSite implements Site {
   }
 
   private long bytes(long from, long to) {
-    return store.approximateBytes(KeyRange.ofPositions(Column.GRAPH, from, to))
-        + store.approximateBytes(KeyRange.ofPositions(Column.CONTENT, from, to));
+    return KeyRange.ofRecords(from, to).stream().mapToLong(store::approximateBytes).sum();
   }
 }

@@ -75,9 +75,7 @@ final class Tenancies {
       }
     }
     for (Range<Long> range : vacated.asRanges()) {
-      for (Column column : List.of(Column.GRAPH, Column.CONTENT)) {
-        batch.clear(KeyRange.ofPositions(column, range.lowerEndpoint(), range.upperEndpoint()));
-      }
+      KeyRange.ofRecords(range.lowerEndpoint(), range.upperEndpoint()).forEach(batch::clear);
     }
   }
 }

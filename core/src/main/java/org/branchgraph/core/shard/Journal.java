@@ -84,10 +84,8 @@ final class Journal {
 
   private void scan(long from, Consumer<JournalRecord> visitor) {
     byte[] end = keys.all(MetaKeys.JOURNAL).to();
-    try (Cursor cursor = store.scan(new KeyRange(Column.META, keys.journal(from), end))) {
-      for (; cursor.valid(); cursor.next()) {
-        visitor.accept(Protos.parse(JournalRecord.parser(), cursor.value()));
-      }
-    }
+    store.forEachValue(
+        new KeyRange(Column.META, keys.journal(from), end),
+        value -> visitor.accept(Protos.parse(JournalRecord.parser(), value)));
   }
 }

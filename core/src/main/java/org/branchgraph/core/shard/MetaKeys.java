@@ -1,8 +1,8 @@
 package org.branchgraph.core.shard;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.branchgraph.api.CommitId;
-import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 
 /** The keys of a shard's own state: {@code shard(4) kind(1) rest}. */
@@ -39,7 +39,7 @@ record MetaKeys(int shard) {
   }
 
   KeyRange all(char kind) {
-    return new KeyRange(Column.META, start(kind, 0).array(), start(kind + 1, 0).array());
+    return KeyRange.ofKind(shard, kind);
   }
 
   private ByteBuffer withId(char kind, CommitId id, int more) {
@@ -47,6 +47,7 @@ record MetaKeys(int shard) {
   }
 
   private ByteBuffer start(int kind, int more) {
-    return ByteBuffer.allocate(5 + more).putInt(shard).put((byte) kind);
+    byte[] prefix = KeyRange.metaKey(shard, kind);
+    return ByteBuffer.wrap(Arrays.copyOf(prefix, prefix.length + more)).position(prefix.length);
   }
 }

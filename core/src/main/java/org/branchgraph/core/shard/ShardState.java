@@ -16,7 +16,6 @@ import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
@@ -94,8 +93,6 @@ final class ShardState {
     return layers.getOrDefault(layer, LayerState.getDefaultInstance());
   }
 
-  
-
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   long safe(int layer) {
     long safe = progress.getClosed();
@@ -124,11 +121,7 @@ final class ShardState {
   }
 
   private <M> void each(char kind, Parser<M> parser, Consumer<M> consumer) {
-    try (Cursor cursor = store.scan(keys.all(kind))) {
-      for (; cursor.valid(); cursor.next()) {
-        consumer.accept(Protos.parse(parser, cursor.value()));
-      }
-    }
+    store.forEachValue(keys.all(kind), value -> consumer.accept(Protos.parse(parser, value)));
   }
 
   /** The applying of one entry. */
@@ -269,8 +262,7 @@ final class ShardState {
       long from = Math.max(next.getShard().getFrom(), Keys.firstPosition(layer));
       long to = Math.min(next.getShard().getTo(), Keys.firstPosition(layer + 1));
       if (state.getLife() == LayerState.Life.DROPPED && from < to) {
-        erase(KeyRange.ofPositions(Column.GRAPH, from, to));
-        erase(KeyRange.ofPositions(Column.CONTENT, from, to));
+        KeyRange.ofRecords(from, to).forEach(this::erase);
       }
     }
 

@@ -1,6 +1,7 @@
 package org.branchgraph.core.store;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The keys of a column from one, inclusive, to another, exclusive, in unsigned byte order. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and too hot to copy.
@@ -22,6 +23,11 @@ public record KeyRange(Column column, byte[] from, byte[] to) {
 
   public static KeyRange ofKind(int group, int kind) {
     return new KeyRange(Column.META, metaKey(group, kind), metaKey(group, kind + 1));
+  }
+
+  /** All that is stored at these positions: the versions, and their content. */
+  public static List<KeyRange> ofRecords(long from, long to) {
+    return List.of(ofPositions(Column.GRAPH, from, to), ofPositions(Column.CONTENT, from, to));
   }
 
   public static KeyRange ofPositions(Column column, long from, long to) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.store;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,15 @@ public interface Store {
   /** As {@link #scan}, for a long walk whose data is not worth a place in any cache. */
   default Cursor scanOnce(KeyRange range) {
     return scan(range);
+  }
+
+  /** Hands over the values of a range, in order. The visitor must not wait. */
+  default void forEachValue(KeyRange range, Consumer<byte[]> visitor) {
+    try (Cursor cursor = scan(range)) {
+      for (; cursor.valid(); cursor.next()) {
+        visitor.accept(cursor.value());
+      }
+    }
   }
 
   /** Applies the batch atomically. */

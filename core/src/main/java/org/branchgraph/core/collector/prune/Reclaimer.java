@@ -6,7 +6,6 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
@@ -46,10 +45,7 @@ public final class Reclaimer {
 
   private void reclaim(Replica replica) {
     Shard shard = replica.shard();
-    List<KeyRange> ranges =
-        List.of(
-            KeyRange.ofPositions(Column.GRAPH, shard.getFrom(), shard.getTo()),
-            KeyRange.ofPositions(Column.CONTENT, shard.getFrom(), shard.getTo()));
+    List<KeyRange> ranges = KeyRange.ofRecords(shard.getFrom(), shard.getTo());
     long size =
         lane.offload(() -> ranges.stream().mapToLong(store::approximateBytes).sum()).await();
     if (replica.freedBytes() * SHARD_PER_FREED >= size) {
