@@ -33,7 +33,7 @@ public final class Tokens {
             .setId(hash.substring(0, ID_LENGTH))
             .setUser(request.getUser())
             .setRole(request.getRole())
-            .setCreatedUnixMillis(Stamps.toUnixMicros(now) / 1000)
+            .setCreatedUnixMillis(Stamps.toUnixMillis(now))
             .build();
     TokenRow.Builder row = TokenRow.newBuilder().setInfo(info).setRequestId(request.getRequestId());
     update.put(TABLE, hash, row.build());

@@ -98,7 +98,7 @@ public final class BranchApi {
         .setMirror(branch.getMirror())
         .setBestNode(best == null ? "" : best)
         .addAllWriters(branch.getWritersList())
-        .setExpiresUnixMillis(expiry == 0 ? 0 : Stamps.toUnixMicros(expiry) / 1000)
+        .setExpiresUnixMillis(expiry == 0 ? 0 : Stamps.toUnixMillis(expiry))
         .build();
   }
 }

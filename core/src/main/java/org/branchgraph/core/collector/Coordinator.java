@@ -129,7 +129,7 @@ final class Coordinator {
       status.setLast(last);
     }
     if (catalog.horizon() > 0) {
-      status.setHorizonUnixMillis(unixMillis(catalog.horizon()));
+      status.setHorizonUnixMillis(Stamps.toUnixMillis(catalog.horizon()));
     }
     return status.build();
   }
@@ -155,7 +155,7 @@ final class Coordinator {
       pass.run(markBytes, this::raiseHorizon);
       markBytes = pass.markBytes();
       if (!pass.status().getDryRun()) {
-        idleSinceMillis = unixMillis(gateway.clock().now());
+        idleSinceMillis = Stamps.toUnixMillis(gateway.clock().now());
         lane.start(() -> record(pass.status())).settle();
       }
       passes.remove().ended.complete(Done.DONE);
@@ -171,7 +171,7 @@ final class Coordinator {
   /** Garbage ripens no faster than retention, and passes take a twentieth of the time at most. */
   private void startPassIfDue() {
     CatalogView catalog = gateway.catalog().view();
-    long now = unixMillis(gateway.clock().now());
+    long now = Stamps.toUnixMillis(gateway.clock().now());
     Pass last = catalog.get(LAST_PASS, "");
     long tookMillis = last == null ? 0 : (long) (1000 * last.getSeconds());
     if (last != null) {
@@ -207,9 +207,5 @@ final class Coordinator {
 
   private long retentionMillis() {
     return gateway.catalog().view().retention() / Stamps.MILLISECOND;
-  }
-
-  private static long unixMillis(long stamp) {
-    return Stamps.toUnixMicros(stamp) / 1000;
   }
 }

@@ -74,7 +74,7 @@ final class PassRun {
   void run(long expectedMarkBytes, Runnable prune) {
     beganNanos = lane.nanos();
     markBytes = expectedMarkBytes;
-    pass.setStartedUnixMillis(Stamps.toUnixMicros(gateway.clock().now()) / 1000);
+    pass.setStartedUnixMillis(Stamps.toUnixMillis(gateway.clock().now()));
     Failure failure = lane.start(this::attempt).settle();
     for (int attempts = 1; isWorthRepeating(failure) && attempts < ATTEMPTS; attempts++) {
       lane.sleep(500L * attempts);

@@ -66,7 +66,7 @@ final class GraphCheck {
       }
       if (change.after() != null
           && part.isData()
-          && (vouched == null || !Ranges.sameEntity(vouched.key(), change.key()))) {
+          && (vouched == null || !Keys.sameEntity(vouched.key(), change.key()))) {
         vouched = change;
         if (part != Part.HEADER) {
           demands.add(new Demand(Keys.header(Keys.entity(change.key())), ANY, change));
@@ -113,7 +113,7 @@ final class GraphCheck {
     ByteString owner = range.getFrom();
     Sum open = Ranges.cutsEntity(owner) ? Sum.parse(range.getCarry()) : Sum.ZERO;
     for (Change change : changes.list()) {
-      if (!Ranges.sameEntity(change.key(), owner)) {
+      if (!Keys.sameEntity(change.key(), owner)) {
         requireBalanced(owner, open);
         owner = change.key();
         open = Sum.ZERO;
@@ -124,7 +124,7 @@ final class GraphCheck {
         open = open.minus(Sum.parse(change.after())).plus(Sum.parse(change.before()));
       }
     }
-    if (Ranges.cutsEntity(changes.resume()) && Ranges.sameEntity(changes.resume(), owner)) {
+    if (Ranges.cutsEntity(changes.resume()) && Keys.sameEntity(changes.resume(), owner)) {
       return open;
     }
     requireBalanced(owner, open);

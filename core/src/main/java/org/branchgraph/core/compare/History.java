@@ -97,7 +97,7 @@ final class History {
       newestFirst.addFirst(
           Revision.newBuilder()
               .setStamp(stamp)
-              .setUnixMillis(Stamps.toUnixMicros(stamp) / 1000)
+              .setUnixMillis(Stamps.toUnixMillis(stamp))
               .setBranch(branch.getName())
               .setChange(change)
               .build());

@@ -17,7 +17,7 @@ public final class Keys {
   public static final int LAYER_BYTES = 4;
   public static final int STAMP_BYTES = 8;
 
-  private static final int HASH_BYTES = 4;
+  public static final int HASH_BYTES = 4;
 
   private Keys() {}
 
@@ -96,6 +96,41 @@ public final class Keys {
     return key.size() > HASH_BYTES + 2
         && key.size() > partOffset(key)
         && key.byteAt(partOffset(key)) < Part.values().length;
+  }
+
+  /** Whether the two keys belong to one entity. */
+  public static boolean sameEntity(ByteString key, ByteString other) {
+    int length = partOffset(key);
+    if (other.size() <= length) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      if (key.byteAt(i) != other.byteAt(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** How many texts follow the part, or -1 if the bytes are not laid out as a key. */
+  public static int countTexts(ByteString key) {
+    int at = skipText(key, HASH_BYTES);
+    if (at >= key.size() || key.byteAt(at) < 0 || key.byteAt(at) >= Part.values().length) {
+      return -1;
+    }
+    int texts = 0;
+    for (at++; at < key.size(); at = skipText(key, at)) {
+      texts++;
+    }
+    return at == key.size() ? texts : -1;
+  }
+
+  private static int skipText(ByteString key, int at) {
+    if (at + 2 > key.size()) {
+      return Integer.MAX_VALUE;
+    }
+    int length = length(key, at);
+    return length > Limits.NAME_BYTES_MAX ? Integer.MAX_VALUE : at + 2 + length;
   }
 
   /** The length of the prefix that all keys of the entity share. */

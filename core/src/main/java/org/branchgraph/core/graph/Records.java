@@ -5,7 +5,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.branchgraph.api.Entity;
@@ -95,6 +97,12 @@ public final class Records {
         .setName(Keys.rest(version.getKey()).getFirst())
         .setValue(Protos.parse(Value.parser(), version.getValue()))
         .build();
+  }
+
+  public static Map<String, Value> byName(List<Prop> props) {
+    Map<String, Value> values = new LinkedHashMap<>();
+    props.forEach(prop -> values.put(prop.getName(), prop.getValue()));
+    return values;
   }
 
   /** Sorted by name, with the last value of each, and without the removed. */

@@ -16,7 +16,6 @@ public final class Spans {
   /** One more than the highest hash. */
   public static final long HASHES = 1L << 32;
 
-  private static final int HASH_BYTES = 4;
   private static final ByteString END = ByteString.fromHex("ffffffffff");
 
   private Spans() {}
@@ -70,7 +69,7 @@ public final class Spans {
 
   /** The hash of the last entity that the span can hold. */
   public static long lastHash(Span span) {
-    return Keys.hash(span.getTo()) - (span.getTo().size() == HASH_BYTES ? 1 : 0);
+    return Keys.hash(span.getTo()) - (span.getTo().size() == Keys.HASH_BYTES ? 1 : 0);
   }
 
   public static boolean isWithinEntity(Span span) {

@@ -146,8 +146,8 @@ final class Merge {
       tx.write(Records.header(id, after.getType(), after.getPropsList()));
     }
     if (change.hasBefore()) {
-      Map<String, Value> old = ThreeWay.props(change.getBefore());
-      Map<String, Value> now = ThreeWay.props(after);
+      Map<String, Value> old = Records.byName(change.getBefore().getPropsList());
+      Map<String, Value> now = Records.byName(after.getPropsList());
       for (String name : Sets.union(old.keySet(), now.keySet())) {
         Value value = now.getOrDefault(name, Value.getDefaultInstance());
         if (!Objects.equals(value, old.get(name))) {

@@ -117,7 +117,8 @@ final class ThreeWay {
         Lists.transform(sides, EntityState::getContentHash), () -> conflicts.content(id, sides))) {
       merged.setContentHash(ours.getContentHash()).setContentSize(ours.getContentSize());
     }
-    List<Map<String, Value>> props = sides.stream().map(ThreeWay::props).toList();
+    List<Map<String, Value>> props =
+        sides.stream().map(side -> Records.byName(side.getPropsList())).toList();
     List<Prop> result = new ArrayList<>(theirs.getPropsList());
     for (String name : Sets.union(props.get(0).keySet(), props.get(1).keySet())) {
       List<Value> values =
@@ -204,12 +205,6 @@ final class ThreeWay {
     Map<String, EntityState> found = target.states(ids.stream().filter(looked::add).toList());
     before.putAll(found);
     after.putAll(found);
-  }
-
-  static Map<String, Value> props(EntityState state) {
-    Map<String, Value> props = new LinkedHashMap<>();
-    state.getPropsList().forEach(prop -> props.put(prop.getName(), prop.getValue()));
-    return props;
   }
 
   private static Stream<String> ends(ByteString linkKey) {

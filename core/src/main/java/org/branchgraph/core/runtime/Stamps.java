@@ -22,6 +22,10 @@ public final class Stamps {
     return (stamp >> ISSUER_BITS) * 4 + EPOCH_MICROS;
   }
 
+  public static long toUnixMillis(long stamp) {
+    return toUnixMicros(stamp) / 1000;
+  }
+
   /** A stamp of this issuer, above the given one. */
   public static long next(long after, int issuer) {
     return ((after >> ISSUER_BITS) + 1) << ISSUER_BITS | issuer;

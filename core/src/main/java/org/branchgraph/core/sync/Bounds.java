@@ -78,6 +78,6 @@ final class Bounds {
 
   private static @Nullable ByteString contentKey(ByteString bound) {
     ByteString key = bound.substring(0, Math.max(0, bound.size() - Long.BYTES));
-    return Ranges.texts(key) == 0 && Keys.part(key) == Part.CONTENT ? key : null;
+    return Keys.countTexts(key) == 0 && Keys.part(key) == Part.CONTENT ? key : null;
   }
 }

@@ -120,7 +120,7 @@ final class ChunkFormat {
 
   private static boolean isSound(Version record) throws InvalidProtocolBufferException {
     ByteString key = record.getKey();
-    int texts = Ranges.texts(key);
+    int texts = Keys.countTexts(key);
     if (texts < 0 || !Keys.part(key).isData() || !isCanonical(key)) {
       return false;
     }

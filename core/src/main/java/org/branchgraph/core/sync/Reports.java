@@ -45,8 +45,8 @@ final class Reports {
           .addMirrorsBuilder()
           .setName(mirror.getName())
           .setStamp(last.getStamp())
-          .setSourceUnixMillis(Stamps.toUnixMicros(last.getStamp()) / 1000)
-          .setPublishedUnixMillis(Stamps.toUnixMicros(last.getSettledAt()) / 1000);
+          .setSourceUnixMillis(Stamps.toUnixMillis(last.getStamp()))
+          .setPublishedUnixMillis(Stamps.toUnixMillis(last.getSettledAt()));
     }
     for (Arrival arrival : Arrival.under(catalog, "")) {
       List<ChunkReceipt> received = arrival.received();

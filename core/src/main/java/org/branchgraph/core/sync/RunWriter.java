@@ -20,7 +20,6 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Lookups;
-import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Keys;
@@ -232,8 +231,8 @@ final class RunWriter {
   }
 
   private static boolean isCut(Span span, ByteString key) {
-    return (Bounds.cutsOwner(span.getFrom()) && Ranges.sameEntity(key, span.getFrom()))
-        || (Bounds.cutsOwner(span.getTo()) && Ranges.sameEntity(key, span.getTo()));
+    return (Bounds.cutsOwner(span.getFrom()) && Keys.sameEntity(key, span.getFrom()))
+        || (Bounds.cutsOwner(span.getTo()) && Keys.sameEntity(key, span.getTo()));
   }
 
   private static List<ByteString> ownedKeys(List<Version> records) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.branchgraph.core.compare.Change;
-import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Version;
@@ -43,7 +42,7 @@ record Trail(ByteString key, @Nullable ByteString before, List<Version> versions
     for (int i = 0; i < trails.size(); i++) {
       ByteString key = trails.get(i).key();
       trails.get(i).addTo(amounts);
-      if (i + 1 == trails.size() || !Ranges.sameEntity(key, trails.get(i + 1).key())) {
+      if (i + 1 == trails.size() || !Keys.sameEntity(key, trails.get(i + 1).key())) {
         amounts.forEach((stamp, amount) -> steps.add(new HashStep(key, stamp, amount)));
         amounts.clear();
       }

@@ -3,12 +3,12 @@ package org.branchgraph.core.transaction;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Records;
 
 /** Works out which props to set, for edits that depend on the present values. */
 final class Props {
@@ -18,7 +18,7 @@ final class Props {
 
   /** Those wanted that differ from the present ones. */
   static Collection<Prop> changes(List<Prop> present, List<Prop> wanted) {
-    Map<String, Value> values = byName(present);
+    Map<String, Value> values = Records.byName(present);
     Map<String, Prop> last = new LinkedHashMap<>();
     wanted.forEach(prop -> last.put(prop.getName(), prop));
     last.values()
@@ -30,7 +30,7 @@ final class Props {
   }
 
   static List<Prop> sums(String id, List<Prop> present, List<Prop> amounts) {
-    Map<String, Value> values = byName(present);
+    Map<String, Value> values = Records.byName(present);
     return amounts.stream()
         .map(
             amount -> {
@@ -58,11 +58,5 @@ final class Props {
 
   private static double asReal(Value number) {
     return number.hasReal() ? number.getReal() : (double) number.getInteger();
-  }
-
-  private static Map<String, Value> byName(List<Prop> props) {
-    Map<String, Value> values = new HashMap<>();
-    props.forEach(prop -> values.put(prop.getName(), prop.getValue()));
-    return values;
   }
 }
