@@ -5,16 +5,24 @@ import java.util.concurrent.Callable;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Mixin;
 
-/** A short command that makes a call or two, and prints the result. */
+/** A command that works on a running cluster, and succeeds unless it throws. */
 abstract class ClientCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin private ClientOptions client;
 
   abstract void run(Database db) throws IOException;
 
+  /** Refuses options that make no sense, before the cluster is looked for. */
+  void checkOptions() {}
+
+  Database connect(ClientOptions client) throws IOException {
+    return client.connect();
+  }
+
   @Override
   public final Integer call() throws IOException {
-    try (Database db = client.connect()) {
+    checkOptions();
+    try (Database db = connect(client)) {
       run(db);
     }
     return 0;

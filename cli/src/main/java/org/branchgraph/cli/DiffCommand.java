@@ -1,13 +1,11 @@
 package org.branchgraph.cli;
 
 import com.fasterxml.jackson.databind.util.RawValue;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.Link;
@@ -18,12 +16,11 @@ import org.branchgraph.client.Database;
 import org.branchgraph.client.Values;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "diff", description = "Show what differs from one branch to another.")
-final class DiffCommand implements Callable<Integer> {
+final class DiffCommand extends BulkCommand {
   private static final int TEXT_LIMIT = 50;
   private static final int JSON_LIMIT = 100_000;
   private static final String SIDE = "A branch: NAME, or NAME@STAMP with a stamp, tag or time.";
@@ -77,9 +74,6 @@ final class DiffCommand implements Callable<Integer> {
       description = "List at most N entities and N links. Default: 50, or 100,000 with --json.")
   private @Nullable Integer limit;
 
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
-
   private final NavigableSet<EntityChange> entities =
       new TreeSet<>(Comparator.comparing(EntityChange::getId));
   private final NavigableSet<LinkChange> links =
@@ -94,29 +88,29 @@ final class DiffCommand implements Callable<Integer> {
   private Counts linkCounts = new Counts(0, 0, 0);
 
   @Override
-  public Integer call() throws IOException {
+  void checkOptions() {
+    if (limit != null && limit < 0) {
+      throw new Failure("--limit is " + limit + "; give 0 or more");
+    }
+  }
+
+  @Override
+  void run(Database db) {
     int most = limit != null ? limit : output.isJson() ? JSON_LIMIT : TEXT_LIMIT;
-    if (most < 0) {
-      throw new Failure("--limit is " + most + "; give 0 or more");
-    }
-    try (Database db = client.connectForBulk()) {
-      NamedSnapshot a = snapshot(db, from);
-      NamedSnapshot b = snapshot(db, to);
-      db.inspector().diff(a.getSnapshot(), b.getSnapshot(), page -> add(page, most));
-      boolean truncated =
-          entityCounts.total() + linkCounts.total() > entities.size() + links.size();
-      output.result(
-          new Document(
-              new Side(a.getName(), a.getSnapshot().getStamp()),
-              new Side(b.getName(), b.getSnapshot().getStamp()),
-              entityCounts,
-              linkCounts,
-              entities.stream().map(DiffCommand::entry).toList(),
-              links.stream().map(DiffCommand::entry).toList(),
-              truncated),
-          text(truncated));
-    }
-    return 0;
+    NamedSnapshot a = snapshot(db, from);
+    NamedSnapshot b = snapshot(db, to);
+    db.inspector().diff(a.getSnapshot(), b.getSnapshot(), page -> add(page, most));
+    boolean truncated = entityCounts.total() + linkCounts.total() > entities.size() + links.size();
+    output.result(
+        new Document(
+            new Side(a.getName(), a.getSnapshot().getStamp()),
+            new Side(b.getName(), b.getSnapshot().getStamp()),
+            entityCounts,
+            linkCounts,
+            entities.stream().map(DiffCommand::entry).toList(),
+            links.stream().map(DiffCommand::entry).toList(),
+            truncated),
+        text(truncated));
   }
 
   private static NamedSnapshot snapshot(Database db, String side) {

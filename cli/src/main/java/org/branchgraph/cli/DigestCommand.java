@@ -1,9 +1,7 @@
 package org.branchgraph.cli;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Inspector;
 import picocli.CommandLine.Command;
@@ -13,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "digest",
     description = "Hash a branch's visible state. Equal graphs have equal digests on any cluster.")
-final class DigestCommand implements Callable<Integer> {
+final class DigestCommand extends BulkCommand {
   @Option(
       names = "--branch",
       paramLabel = "B",
@@ -21,22 +19,17 @@ final class DigestCommand implements Callable<Integer> {
   private List<String> branches = List.of("main");
 
   @Mixin private AtOption at;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
-    try (Database db = client.connectForBulk()) {
-      Inspector inspector = db.inspector();
-      long stamp = at.givenOn(db.branch(inspector.snapshots(branches, 0).getFirst().getName()));
-      Map<String, Inspector.Digest> digests = inspector.digests(branches, stamp);
-      TextTable table = new TextTable("BRANCH", "DIGEST", "ENTITIES", "LINKS", "STAMP");
-      digests.forEach(
-          (name, each) ->
-              table.row(name, each.digest(), each.entities(), each.links(), each.stamp()));
-      Inspector.Digest only = branches.size() == 1 ? digests.get(branches.getFirst()) : null;
-      output.result(only != null ? only : Map.of("branches", digests), table.toString());
-    }
-    return 0;
+  void run(Database db) {
+    Inspector inspector = db.inspector();
+    long stamp = at.givenOn(db.branch(inspector.snapshots(branches, 0).getFirst().getName()));
+    Map<String, Inspector.Digest> digests = inspector.digests(branches, stamp);
+    TextTable table = new TextTable("BRANCH", "DIGEST", "ENTITIES", "LINKS", "STAMP");
+    digests.forEach(
+        (name, each) ->
+            table.row(name, each.digest(), each.entities(), each.links(), each.stamp()));
+    Inspector.Digest only = branches.size() == 1 ? digests.get(branches.getFirst()) : null;
+    output.result(only != null ? only : Map.of("branches", digests), table.toString());
   }
 }

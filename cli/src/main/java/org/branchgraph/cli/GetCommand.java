@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
@@ -21,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "get", description = "Show an entity and its links.")
-final class GetCommand implements Callable<Integer> {
+final class GetCommand extends ClientCommand {
   private record LinkDocument(
       String source, String type, String target, String key, RawValue props) {}
 
@@ -45,28 +44,27 @@ final class GetCommand implements Callable<Integer> {
 
   @Mixin private BranchOption branch;
   @Mixin private AtOption at;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
+  void checkOptions() {
     if (limit < 0) {
       throw new Failure("--limit is negative; give 0 or more");
     }
-    try (Database db = client.connect()) {
-      Branch source = branch.in(db);
-      try (Transaction tx = source.transactionAt(at.stampOn(source))) {
-        Entity entity = tx.get(id, true).orElseThrow(() -> noSuchEntity(id, source));
-        if (contentFile != null) {
-          Files.write(contentFile, entity.content().toByteArray());
-        }
-        show(
-            entity,
-            tx.linksFrom(id).limit(limit + 1L).toList(),
-            tx.linksTo(id).limit(limit + 1L).toList());
+  }
+
+  @Override
+  void run(Database db) throws IOException {
+    Branch source = branch.in(db);
+    try (Transaction tx = source.transactionAt(at.stampOn(source))) {
+      Entity entity = tx.get(id, true).orElseThrow(() -> noSuchEntity(id, source));
+      if (contentFile != null) {
+        Files.write(contentFile, entity.content().toByteArray());
       }
+      show(
+          entity,
+          tx.linksFrom(id).limit(limit + 1L).toList(),
+          tx.linksTo(id).limit(limit + 1L).toList());
     }
-    return 0;
   }
 
   static NotFoundException noSuchEntity(String id, Branch branch) {

@@ -1,10 +1,8 @@
 package org.branchgraph.cli;
 
-import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.Revision;
@@ -17,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "List the stored changes to an entity, newest first.")
-final class HistoryCommand implements Callable<Integer> {
+final class HistoryCommand extends ClientCommand {
   private record Entry(
       long stamp,
       String time,
@@ -32,25 +30,24 @@ final class HistoryCommand implements Callable<Integer> {
   private int limit = 100;
 
   @Mixin private BranchOption branch;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
+  void checkOptions() {
     if (limit < 1) {
       throw new Failure("--limit is " + limit + "; give 1 or more");
     }
-    try (Database db = client.connect()) {
-      Branch source = branch.in(db);
-      List<Revision> revisions = source.history(id).limit(limit).toList();
-      if (revisions.isEmpty()) {
-        throw GetCommand.noSuchEntity(id, source);
-      }
-      output.result(
-          Map.of("revisions", revisions.stream().map(HistoryCommand::entry).toList()),
-          revisions.stream().map(HistoryCommand::line).collect(Collectors.joining("\n")));
+  }
+
+  @Override
+  void run(Database db) {
+    Branch source = branch.in(db);
+    List<Revision> revisions = source.history(id).limit(limit).toList();
+    if (revisions.isEmpty()) {
+      throw GetCommand.noSuchEntity(id, source);
     }
-    return 0;
+    output.result(
+        Map.of("revisions", revisions.stream().map(HistoryCommand::entry).toList()),
+        revisions.stream().map(HistoryCommand::line).collect(Collectors.joining("\n")));
   }
 
   private static Entry entry(Revision revision) {

@@ -5,7 +5,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Database;
 import org.branchgraph.files.ImportOptions;
 import org.branchgraph.files.Importer;
@@ -21,12 +20,10 @@ import picocli.CommandLine.Option;
       "Columns are id,type and source,type,target[,key], or Neo4j's or Neptune's; the others become"
           + " props. Nothing is written if a row is bad. Run it again to finish after a crash."
     })
-final class ImportCommand implements Callable<Integer> {
+final class ImportCommand extends BulkCommand {
   private final ImportOptions options = new ImportOptions();
 
   @Mixin private BranchOption branch;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Option(names = "--entities", paramLabel = "FILE", description = "Entities. Repeats.")
   void entities(List<Path> files) {
@@ -128,24 +125,25 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  void checkOptions() {
     if (options.entities.isEmpty() && options.links.isEmpty()) {
       throw new Failure("nothing to import; pass --entities FILE, --links FILE, or both");
     }
-    try (Database db = client.connectForBulk()) {
-      Importer.Result result = Importer.run(branch.in(db), options, output::progress);
-      output.result(
-          result,
-          String.format(
-              Locale.ROOT,
-              "Imported %s and %s, and attached %,d to root.%s",
-              Words.entities(result.entities()),
-              Words.count(result.links(), "link"),
-              result.attached(),
-              result.skipped() == 0
-                  ? ""
-                  : " Skipped " + Words.count(result.skipped(), "link") + "."));
-    }
-    return 0;
+  }
+
+  @Override
+  void run(Database db) throws IOException {
+    Importer.Result result = Importer.run(branch.in(db), options, output::progress);
+    output.result(
+        result,
+        String.format(
+            Locale.ROOT,
+            "Imported %s and %s, and attached %,d to root.%s",
+            Words.entities(result.entities()),
+            Words.count(result.links(), "link"),
+            result.attached(),
+            result.skipped() == 0
+                ? ""
+                : " Skipped " + Words.count(result.skipped(), "link") + "."));
   }
 }

@@ -1,9 +1,7 @@
 package org.branchgraph.cli;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
@@ -14,7 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "link", description = "Add or remove a link.")
-final class LinkCommand implements Callable<Integer> {
+final class LinkCommand extends ClientCommand {
   private record Document(String key, long stamp) {}
 
   @Parameters(index = "0", paramLabel = "SOURCE")
@@ -39,23 +37,22 @@ final class LinkCommand implements Callable<Integer> {
   private boolean remove;
 
   @Mixin private BranchOption branch;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
+  void checkOptions() {
     if (remove && key == null) {
       throw new Failure("--remove needs the link's --key; `branchgraph get` shows it");
     }
-    try (Database db = client.connect()) {
-      Document result =
-          branch.in(db).run(Isolation.STRONG, tx -> new Document(edit(tx), tx.commit()));
-      output.result(
-          result,
-          "%s the link with key %s at stamp %s."
-              .formatted(remove ? "Removed" : "Wrote", result.key(), result.stamp()));
-    }
-    return 0;
+  }
+
+  @Override
+  void run(Database db) {
+    Document result =
+        branch.in(db).run(Isolation.STRONG, tx -> new Document(edit(tx), tx.commit()));
+    output.result(
+        result,
+        "%s the link with key %s at stamp %s."
+            .formatted(remove ? "Removed" : "Wrote", result.key(), result.stamp()));
   }
 
   /** Returns the link's key. */

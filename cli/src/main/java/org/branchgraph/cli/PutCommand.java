@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
@@ -17,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "put", description = "Create an entity, or change its type, props or content.")
-final class PutCommand implements Callable<Integer> {
+final class PutCommand extends ClientCommand {
   private record Document(String id, boolean created, long stamp) {}
 
   @Parameters(index = "0", paramLabel = "ID")
@@ -33,23 +32,18 @@ final class PutCommand implements Callable<Integer> {
   private @Nullable Path contentFile;
 
   @Mixin private BranchOption branch;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
+  void run(Database db) throws IOException {
     ByteString content =
         contentFile == null ? null : ByteString.copyFrom(Files.readAllBytes(contentFile));
-    try (Database db = client.connect()) {
-      Document result = branch.in(db).run(Isolation.STRONG, tx -> put(tx, content));
-      output.result(
-          result,
-          (result.created() ? "Created " : "Changed ") + id + " at stamp " + result.stamp() + ".");
-      if (result.created()) {
-        output.progress("It will be collected unless root reaches it; see `branchgraph link`.");
-      }
+    Document result = branch.in(db).run(Isolation.STRONG, tx -> put(tx, content));
+    output.result(
+        result,
+        (result.created() ? "Created " : "Changed ") + id + " at stamp " + result.stamp() + ".");
+    if (result.created()) {
+      output.progress("It will be collected unless root reaches it; see `branchgraph link`.");
     }
-    return 0;
   }
 
   private Document put(Transaction tx, @Nullable ByteString content) {

@@ -1,20 +1,17 @@
 package org.branchgraph.cli;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.pump.Partner;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Load backups into a new cluster, as writable branches.")
-final class RestoreCommand implements Callable<Integer> {
+final class RestoreCommand extends BulkCommand {
   /** The branches are mirrors under this name until all of them are in. */
   private static final String STAGE = "restoring";
 
@@ -24,24 +21,18 @@ final class RestoreCommand implements Callable<Integer> {
       description = "A full backup, and any that were made after it with --since.")
   private List<Path> folders = List.of();
 
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
-
   @Override
-  public Integer call() throws IOException {
-    try (Database db = client.connectForBulk()) {
-      requireEmpty(db.branch("main"));
-      Transfer transfer = new Transfer(output);
-      Partner cluster = new Partner(db::call, STAGE);
-      Partner.Applied applied = cluster.applyFiles(folders, Transfer.workers(), transfer::progress);
-      if (!applied.unpublished().isEmpty()) {
-        throw new Failure(
-            "the backup is not whole: %s. Run restore again with all its files"
-                .formatted(applied.unpublished().getFirst().getReason()));
-      }
-      transfer.report("Restored", applied.moved(), cluster.restore());
+  void run(Database db) {
+    requireEmpty(db.branch("main"));
+    Transfer transfer = new Transfer(output);
+    Partner cluster = new Partner(db::call, STAGE);
+    Partner.Applied applied = cluster.applyFiles(folders, Transfer.workers(), transfer::progress);
+    if (!applied.unpublished().isEmpty()) {
+      throw new Failure(
+          "the backup is not whole: %s. Run restore again with all its files"
+              .formatted(applied.unpublished().getFirst().getReason()));
     }
-    return 0;
+    transfer.report("Restored", applied.moved(), cluster.restore());
   }
 
   /** The cluster checks this too, but only after everything has been loaded. */

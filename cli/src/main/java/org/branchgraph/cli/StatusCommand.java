@@ -1,11 +1,9 @@
 package org.branchgraph.cli;
 
 import com.google.common.base.Ascii;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
@@ -14,29 +12,22 @@ import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show nodes, shards and lag, and what is wrong.")
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand extends ClientCommand {
   /** Beyond this, a list shows only what needs attention. */
   private static final int ROWS_MAX = 30;
-
-  @Mixin private Output output;
-  @Mixin private ClientOptions client;
 
   @Option(names = "--all", description = "List every node and shard, however many.")
   private boolean all;
 
   @Override
-  public Integer call() throws IOException {
-    try (Database db = client.connect()) {
-      ClusterStatus status =
-          db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
-      output.result(
-          ProtoJson.of(status), summary(status) + nodes(status) + shards(status) + console(status));
-    }
-    return 0;
+  void run(Database db) {
+    ClusterStatus status =
+        db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+    output.result(
+        ProtoJson.of(status), summary(status) + nodes(status) + shards(status) + console(status));
   }
 
   private String summary(ClusterStatus status) {

@@ -1,9 +1,7 @@
 package org.branchgraph.cli;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.client.Database;
@@ -12,13 +10,12 @@ import org.branchgraph.pump.Pump;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "sync",
     description = "Bring a partner's mirrors of branches up to date, directly or through files.")
-final class SyncCommand implements Callable<Integer> {
+final class SyncCommand extends BulkCommand {
   /** Where the chunks go, or come from. */
   private static final class Way {
     @Option(names = "--to", paramLabel = "FILE", description = "The partner's client.json.")
@@ -62,32 +59,26 @@ final class SyncCommand implements Callable<Integer> {
       description = "The most records in a chunk. Default: 10,000.")
   private int chunkSize = 10_000;
 
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
-
   @Override
-  public Integer call() throws IOException {
-    checkOptions();
-    try (Database db = client.connectForBulk()) {
-      Transfer transfer = new Transfer(output);
-      Pump pump = new Pump(db::call, Transfer.workers());
-      if (way.partner != null) {
-        try (Database partner = ClientOptions.connectForBulk(way.partner)) {
-          Pump.Result sent =
-              pump.sync(partner::call, origin, branches, chunkSize, transfer::progress);
-          transfer.report("Synced", sent.moved(), sent.branches());
-        }
-      } else if (way.folder != null) {
-        Pump.Result sent = pump.export(way.folder, branches, since, chunkSize, transfer::progress);
-        transfer.report("Exported", sent.moved(), sent.branches());
-      } else {
-        apply(new Partner(db::call, origin), transfer);
+  void run(Database db) {
+    Transfer transfer = new Transfer(output);
+    Pump pump = new Pump(db::call, Transfer.workers());
+    if (way.partner != null) {
+      try (Database partner = ClientOptions.connectForBulk(way.partner)) {
+        Pump.Result sent =
+            pump.sync(partner::call, origin, branches, chunkSize, transfer::progress);
+        transfer.report("Synced", sent.moved(), sent.branches());
       }
+    } else if (way.folder != null) {
+      Pump.Result sent = pump.export(way.folder, branches, since, chunkSize, transfer::progress);
+      transfer.report("Exported", sent.moved(), sent.branches());
+    } else {
+      apply(new Partner(db::call, origin), transfer);
     }
-    return 0;
   }
 
-  private void checkOptions() {
+  @Override
+  void checkOptions() {
     if (way.files.isEmpty() == branches.isEmpty()) {
       throw new Failure(
           branches.isEmpty()

@@ -1,8 +1,6 @@
 package org.branchgraph.cli;
 
-import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Transaction;
@@ -14,7 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "traverse", description = "List the ids that an entity reaches, nearest first.")
-final class TraverseCommand implements Callable<Integer> {
+final class TraverseCommand extends ClientCommand {
   private enum Direction {
     OUT,
     IN
@@ -42,26 +40,21 @@ final class TraverseCommand implements Callable<Integer> {
 
   @Mixin private BranchOption branch;
   @Mixin private AtOption at;
-  @Mixin private ClientOptions client;
-  @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
-    try (Database db = client.connect()) {
-      Branch source = branch.in(db);
-      try (Transaction tx = source.transactionAt(at.stampOn(source))) {
-        if (tx.get(start).isEmpty()) {
-          throw GetCommand.noSuchEntity(start, source);
-        }
-        if (output.isJson()) {
-          List<String> ids = tx.traverse(walk()).toList();
-          output.result(new Document(ids.size(), ids), "");
-        } else {
-          tx.traverse(walk()).forEach(id -> output.out().print(id + "\n"));
-        }
+  void run(Database db) {
+    Branch source = branch.in(db);
+    try (Transaction tx = source.transactionAt(at.stampOn(source))) {
+      if (tx.get(start).isEmpty()) {
+        throw GetCommand.noSuchEntity(start, source);
+      }
+      if (output.isJson()) {
+        List<String> ids = tx.traverse(walk()).toList();
+        output.result(new Document(ids.size(), ids), "");
+      } else {
+        tx.traverse(walk()).forEach(id -> output.out().print(id + "\n"));
       }
     }
-    return 0;
   }
 
   private Traversal walk() {
