@@ -1,6 +1,5 @@
 package org.branchgraph.sim;
 
-import org.branchgraph.core.runtime.Done;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.node.Node;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.Gateway;
