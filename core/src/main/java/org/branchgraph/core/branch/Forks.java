@@ -3,7 +3,6 @@ package org.branchgraph.core.branch;
 import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.HashSet;

@@ -117,13 +117,9 @@ public final class Delta {
     }
   }
 
-  /** The first page of all the versions that a layer has above a stamp. */
-  public static Page history(
-      Gateway gateway, Layer layer, long since, Span span, Deadline deadline) {
-    return read(
-        gateway,
-        layer.request(List.of(span), 0, false).setSince(since).setHistory(true).build(),
-        deadline);
+  /** The first page of the older versions too, of the request's one span. */
+  public static Page history(Gateway gateway, ReadRequest.Builder request, Deadline deadline) {
+    return read(gateway, request.setHistory(true).build(), deadline);
   }
 
   private static Page read(Gateway gateway, ReadRequest read, Deadline deadline) {

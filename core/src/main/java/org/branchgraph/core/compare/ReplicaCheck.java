@@ -34,9 +34,12 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 
-/** Reads one page of a layer, with all its versions and content, from every replica. */
+/** Reads one page of a layer, with its older versions and content, from every replica. */
 final class ReplicaCheck {
   private static final long PATIENCE_MILLIS = 3000;
+
+  /** Of one record, the newest. A page cannot end inside a record, and must fit in memory. */
+  private static final int VERSIONS_MAX = 100_000;
 
   /** What each node that answered holds, up to where all of them got. */
   private record Copies(Map<String, Set<Version>> byNode, ByteString resume) {
@@ -93,7 +96,11 @@ final class ReplicaCheck {
 
   private Copies read(Span span, long settledAt, Deadline deadline) {
     ReadRequest request =
-        layer.request(List.of(span), 0, true).setSettledAt(settledAt).setHistory(true).build();
+        layer
+            .request(List.of(span), VERSIONS_MAX, true)
+            .setSettledAt(settledAt)
+            .setHistory(true)
+            .build();
     Map<String, Page> pages =
         gateway
             .router()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -11,6 +12,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
@@ -24,6 +26,9 @@ final class LayerScan {
 
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
+  private static final int VERSION_OVERHEAD_BYTES = 200;
+  private static final long HISTORY_BYTES_MAX =
+      Math.min(Network.FRAME_BYTES_MAX / 2, Runtime.getRuntime().maxMemory() / 8);
 
   private final Replica replica;
   private final ReadRequest request;
@@ -171,7 +176,8 @@ final class LayerScan {
         taken++;
       }
       if (recent && request.getHistory() && !isFull(taken)) {
-        cursor.next();
+        requireRoomForHistory(taken);
+        passDownTo(cursor, key, stopBelow(version));
       } else if (recent && request.getSuperseded()) {
         advance(cursor, ++steps > STEPS_BEFORE_SEEK, first, request.getSince());
       } else {
@@ -181,13 +187,35 @@ final class LayerScan {
     }
   }
 
+  private long stopBelow(long version) {
+    if (request.getStopsCount() == 0) {
+      return version - 1;
+    }
+    int found = Collections.binarySearch(request.getStopsList(), version);
+    int below = (found < 0 ? -found - 1 : found) - 1;
+    return below < 0 ? 0 : request.getStops(below);
+  }
+
+  /** A page cannot end inside a record, so one with a vast history must not fill the heap. */
+  private void requireRoomForHistory(int versions) {
+    if (versions > 1 && bytes + (long) versions * VERSION_OVERHEAD_BYTES > HISTORY_BYTES_MAX) {
+      throw Failure.Kind.INVALID_ARGUMENT.because(
+          "one record's versions take over %d MiB, more than this node can send; give it a larger heap"
+              .formatted(HISTORY_BYTES_MAX >> 20));
+    }
+  }
+
   /** Moves past the older versions of the record under the cursor, however many there are. */
   static void passRecord(Cursor cursor, byte[] key) {
+    // No version has stamp 0, so that passes them all.
+    passDownTo(cursor, key, 0);
+  }
+
+  private static void passDownTo(Cursor cursor, byte[] key, long stamp) {
     int steps = 0;
     do {
-      // No version has stamp 0, so that passes them all.
-      advance(cursor, ++steps > STEPS_BEFORE_SEEK, key, 0);
-    } while (isSameRecord(keyAt(cursor), key));
+      advance(cursor, ++steps > STEPS_BEFORE_SEEK, key, stamp);
+    } while (isSameRecord(keyAt(cursor), key) && Keys.stamp(cursor.key()) > stamp);
   }
 
   private static void advance(Cursor cursor, boolean leap, byte[] record, long toStamp) {

@@ -28,6 +28,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -143,7 +144,9 @@ final class Cutter {
       if (deadline.passed()) {
         throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
       }
-      Page page = Delta.history(gateway, layer, stops.getFirst(), span, deadline);
+      ReadRequest.Builder request = layer.request(List.of(span), 0, false);
+      Page page =
+          Delta.history(gateway, request.setSince(stops.getFirst()).addAllStops(stops), deadline);
       page.getVersionsList().stream()
           .filter(version -> Keys.part(version.getKey()).isData())
           .forEach(history::addVersions);

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * A lane on a thread of its own, which parks when idle.
  *
  * <p>Its queues cannot refuse a task, since most tasks finish work that is already under way. They
- * are bounded by what feeds them: sessions and peers are read only as fast as they are served.
+ * are bounded by what feeds them: sessions are read only as fast as they are served, and peers send
+ * only what their own sessions and jobs are waiting for.
  */
 final class ThreadLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLane.class);

@@ -199,6 +199,36 @@ class CompareTest {
   }
 
   @Test
+  void historyOfABusyEntityIsWholeThoughItIsReadInStretches() {
+    Site.play(
+        1,
+        site -> {
+          SimBranch branch = site.branch("main");
+          List<Long> changes = new ArrayList<>();
+          changes.add(branch.write(tx -> tx.create("a", "T", Map.of("v", 0))));
+          for (int i = 1; i <= 600; i++) {
+            branch = i == 300 ? branch.fork("wet") : branch;
+            // Long runs of writes that change nothing, with a second prop now and then.
+            Map<String, Object> props = i % 140 == 0 ? Map.of("w", i) : Map.of("v", i / 250);
+            long stamp = branch.write(tx -> tx.set("a", props));
+            if (i % 140 == 0 || i % 250 == 0) {
+              changes.add(stamp);
+            }
+          }
+
+          var request = HistoryRequest.newBuilder().setBranch("wet").setId("a").setLimit(2);
+          List<Long> listed = new ArrayList<>();
+          Revisions page;
+          do {
+            page = site.client.call(CompareGrpc.getHistoryMethod(), request.build());
+            page.getRevisionsList().forEach(revision -> listed.add(revision.getStamp()));
+            request.setBefore(listed.getLast());
+          } while (page.getMore());
+          assertThat(listed).isEqualTo(changes.reversed());
+        });
+  }
+
+  @Test
   void tableHasARowForEachBranchAndEntityAcrossPages() {
     Site.play(
         1,
