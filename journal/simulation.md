@@ -47,7 +47,7 @@ Wrong guesses of the tests, which were corrected: that a fork loses garbage whic
 wild clocks on one node at a time are one fault (a node reads its clock only at start, so they add up,
 and the fault now stays on one node); and that a strong read after the faults cannot conflict.
 
-Some 14,000 seeds of the campaign were played, in batches, each on the code of the moment; one takes
+Some 15,000 seeds of the campaign were played, in batches, each on the code of the moment; one takes
 about 0.85 s of a core. New kinds of failure kept coming to the end, at one to four a thousand seeds, so
 more seeds are still worth their time.
 

@@ -192,7 +192,8 @@ public final class Transaction {
         }
         return committer.commit(request(id, plan, basis));
       } catch (Failure failure) {
-        if (basis.stamp() == 0 || failure.isTransient() || failure.kind() == OUTCOME_UNKNOWN) {
+        boolean blind = basis.oldestStamp() == Long.MAX_VALUE;
+        if (blind || failure.isTransient() || failure.kind() == OUTCOME_UNKNOWN) {
           throw failure;
         }
         // An edit that failed because of a stale read deserves another run, not an error.
