@@ -6,6 +6,7 @@ import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from typing import Literal
 
 import pytest
 from cluster import Cluster, eventually
@@ -120,6 +121,20 @@ def test_write_skew_and_phantoms_are_refused(
     first.commit()
     with pytest.raises(Conflict):
         second.commit()
+
+
+@pytest.mark.parametrize("isolation", ["strong", "weak"])
+def test_the_first_read_fixes_the_snapshot(
+    anywhere: Branch, isolation: Literal["strong", "weak"]
+) -> None:
+    read, unread = create(anywhere, 2)
+    with anywhere.transaction(isolation) as tx:
+        assert props(tx, read) == {"flow": 0}
+        snapshot = tx.snapshot
+        for id in (unread, read):
+            set_flow(anywhere, 1, id)
+            assert props(tx, id) == {"flow": 0}
+    assert tx.snapshot == snapshot
 
 
 def test_weak_transactions_leave_no_link_dangling(anywhere: Branch) -> None:

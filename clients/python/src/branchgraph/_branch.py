@@ -58,6 +58,7 @@ class Branch:
         holds that stamp, such as another client's commit.
         """
         begin = self._begin(isolation)
+        begin.steady = True
         begin.at = self._stamp(at)
         begin.after = 0 if after is None else _values.whole("after", after, 0)
         return Transaction(Conversation(self._route, begin, rerunnable=False), self._database)

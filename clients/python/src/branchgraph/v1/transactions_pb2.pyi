@@ -7,12 +7,13 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "own_last", "retries", "stretches", "strong"]
+    __slots__ = ["after", "at", "branch", "own_last", "retries", "steady", "stretches", "strong"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
+    STEADY_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
     STRONG_FIELD_NUMBER: _ClassVar[int]
     after: int
@@ -20,9 +21,10 @@ class Begin(_message.Message):
     branch: int
     own_last: int
     retries: int
+    steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id"]

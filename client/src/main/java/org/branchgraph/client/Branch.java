@@ -72,12 +72,12 @@ public final class Branch {
 
   /** Begins a transaction. Nothing is sent before its first read or its commit. */
   public Transaction transaction(Isolation isolation) {
-    return begin(level(isolation), false);
+    return begin(level(isolation).setSteady(true), false);
   }
 
   /** Begins a transaction whose snapshot holds this stamp, such as another client's commit. */
   public Transaction transactionAfter(Isolation isolation, long stamp) {
-    return begin(level(isolation).setAfter(checked(stamp)), false);
+    return begin(level(isolation).setSteady(true).setAfter(checked(stamp)), false);
   }
 
   /** Begins a read-only transaction on the past. {@link #stampOf} finds stamps. */

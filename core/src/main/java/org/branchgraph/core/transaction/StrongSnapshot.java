@@ -35,6 +35,9 @@ final class StrongSnapshot implements Snapshot {
 
   private static final int RETRIES_BEFORE_BARRIER = 3;
 
+  /** Beyond this many, every transaction cannot afford to ask all shards, or to depend on them. */
+  private static final int STEADY_SHARDS_MAX = 16;
+
   private final BranchReader layers;
   private final Gateway gateway;
   private final Claim claim;
@@ -48,6 +51,7 @@ final class StrongSnapshot implements Snapshot {
   /** The stamp is known to be fresh for the whole branch, so newer versions may be ignored. */
   private boolean fresh;
 
+  private boolean steady;
   private boolean frozen;
   private boolean tookTurn;
 
@@ -59,6 +63,12 @@ final class StrongSnapshot implements Snapshot {
     gateway = layers.gateway();
   }
 
+  /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
+  StrongSnapshot steady(boolean wanted) {
+    steady = wanted && layers.shards().size() <= STEADY_SHARDS_MAX;
+    return this;
+  }
+
   @Override
   public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
     gateway.clock().requireAgreed();
@@ -67,11 +77,12 @@ final class StrongSnapshot implements Snapshot {
     long lowest = Math.max(after, gateway.transactions().floor());
     oldest = first ? lowest : oldest;
     boolean many = read.size() + spans.size() > FEW_SPANS;
-    if (!fresh && (many || claim.getRetries() >= RETRIES_BEFORE_BARRIER) && layers.isWide()) {
+    boolean wantsBarrier = steady || many || claim.getRetries() >= RETRIES_BEFORE_BARRIER;
+    if (!fresh && wantsBarrier && layers.isWide()) {
       moveTo(Math.max(lowest, gateway.views().latest(layers.branch(), deadline).stamp()), deadline);
       fresh = true;
     }
-    frozen |= fresh && many;
+    frozen |= fresh && (many || (steady && !first));
     ReadRequest.Builder request = layers.own(stamp, spans, limit, content);
     ReadReply reply = frozen ? null : readLatest(request.clone(), first ? lowest : 0, deadline);
     if (reply == null || reply.getValidUntil() < stamp) {

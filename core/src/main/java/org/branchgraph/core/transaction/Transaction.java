@@ -82,7 +82,7 @@ public final class Transaction {
       gateway.views().requirePast(begin.getAfter());
     }
     return begin.getStrong()
-        ? new StrongSnapshot(layers, claim, after(), kind == Kind.SYSTEM)
+        ? new StrongSnapshot(layers, claim, after(), kind == Kind.SYSTEM).steady(begin.getSteady())
         : new WeakSnapshot(layers, begin);
   }
 
