@@ -31,6 +31,8 @@ final class Balancer {
 
   private static final double UNDERUSED = 0.6;
 
+  private static final long BYTES_PER_WEIGHT_MAX = 256 << 10;
+
   /** A burst is no reason to split, and a changed group's figures take a while to be true. */
   private static final long PATIENCE_MILLIS = 5000;
 
@@ -109,13 +111,19 @@ final class Balancer {
       }
       boolean relieves = from.weight > OVERLOADED * mean && weight >= SHARE_MIN * from.weight;
       boolean fills = to.weight < UNDERUSED * mean || to.weight + weight <= mean;
-      if (relieves || fills) {
+      if ((relieves || fills) && isWorthCopying(group, weight, from, to)) {
         plan.move(group, member, to, "to even the load");
         rest(group);
         return true;
       }
     }
     return false;
+  }
+
+  /** Load comes and goes, so much data moves only for much load, or if that evens the disks too. */
+  private static boolean isWorthCopying(Census.Group group, double weight, Seat from, Seat to) {
+    return group.bytes() <= weight * BYTES_PER_WEIGHT_MAX
+        || to.bytes() + group.bytes() * 3 / 2 < from.bytes();
   }
 
   private void split(Plan plan, Census.Group group, Map<Integer, Deadline> stillHot) {

@@ -50,6 +50,10 @@ final class Seat {
         + READ * group.readsPerSecond();
   }
 
+  long bytes() {
+    return groups.stream().mapToLong(Census.Group::bytes).sum();
+  }
+
   boolean canSend() {
     return sending < COPIES_MAX;
   }
