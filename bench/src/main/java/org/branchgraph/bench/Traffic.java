@@ -18,6 +18,7 @@ final class Traffic {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long LOSS_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int OPERATIONS_PER_DRIVER = 100_000;
+  private static final double RAMP_START = 0.1;
   private static final int IN_FLIGHT_MAX = 500_000;
   private static final Duration CHURN_LIFE = Duration.ofMillis(500);
 
@@ -122,8 +123,11 @@ final class Traffic {
   private void drive(Draws draws, double rate, Tally tally) {
     Operations operations = operations(draws, tally);
     long now = System.nanoTime();
+    long began = now;
+    double rampNanos = Math.min(workload.rampSeconds() * 1e9, tally.from() - began);
     for (long due = now; !stopped; ) {
-      due += (long) (draws.random().nextExponential() * 1e9 / rate);
+      double share = due - began >= rampNanos ? 1 : Math.max(RAMP_START, (due - began) / rampNanos);
+      due += (long) (draws.random().nextExponential() * 1e9 / (share * rate));
       if (due >= tally.to()) {
         return;
       }

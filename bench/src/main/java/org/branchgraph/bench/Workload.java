@@ -19,6 +19,7 @@ public record Workload(
     @Omissible @Nullable Double commitsPerSecond,
     @Omissible @Nullable Integer clients,
     @Omissible @Nullable Double killNodeAtSecond,
+    @Omissible double rampSeconds,
     double warmupSeconds,
     double seconds,
     boolean gc,
@@ -33,6 +34,7 @@ public record Workload(
 
   public Workload {
     within("entity_zipf", entityZipf, 0, 10);
+    within("ramp_seconds", rampSeconds, 0, warmupSeconds);
     within("warmup_seconds", warmupSeconds, 0, ANY);
     within("seconds", seconds, 0.1, ANY);
     within("strong.reads", strong.reads, 1, Math.min(10_000, graph.live()));
