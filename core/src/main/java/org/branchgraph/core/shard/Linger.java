@@ -3,43 +3,44 @@ package org.branchgraph.core.shard;
 import org.branchgraph.core.runtime.Lane;
 
 /**
- * How long one lane's leaders leave between log entries, so that each entry carries more. Clients
- * that wait for their answers make small entries, and get no pause. When any shard here has large
- * ones the processor is what is short, so the quiet shards pause too.
+ * When one lane's leaders propose their next log entries. A quiet lane proposes at once. A busy one
+ * does so on a beat, which makes entries larger and lets all of a node's shards share their syncs
+ * and packets.
  */
 final class Linger {
-  private static final int COMMANDS_MIN = 20;
-  private static final int COMMANDS_PER_MILLI = 8;
-  private static final int MILLIS_MAX = 5;
-  private static final long WINDOW_NANOS = 50_000_000;
+  private static final long MILLI = 1_000_000;
+  private static final long WINDOW_NANOS = 100 * MILLI;
+
+  /** Each so many commands a second add a millisecond to the beat. */
+  private static final int RATE_PER_MILLI = 3000;
+
+  /** A strong transaction waits for two beats, and for more if it is retried. */
+  private static final int BEAT_MILLIS_MAX = 4;
 
   private final Lane lane;
   private long windowBeganNanos;
   private long commands;
-  private long squares;
-  private long millis;
+  private long beatMillis = 1;
 
   Linger(Lane lane) {
     this.lane = lane;
     windowBeganNanos = lane.nanos();
   }
 
-  void noteApplied(Entry entry) {
-    long size = entry.getCommandsCount();
-    commands += size;
-    squares += size * size;
-    long now = lane.nanos();
-    if (now - windowBeganNanos >= WINDOW_NANOS) {
-      // The size of the entry that the average command travelled in.
-      long typical = commands == 0 ? 0 : squares / commands;
-      millis = typical < COMMANDS_MIN ? 0 : Math.min(MILLIS_MAX, typical / COMMANDS_PER_MILLI);
-      windowBeganNanos = now;
+  void noteApplied(int count) {
+    commands += count;
+    long elapsed = lane.nanos() - windowBeganNanos;
+    if (elapsed >= WINDOW_NANOS) {
+      long rate = commands * 1000 * MILLI / elapsed;
+      // A power of two, so that lanes with different beats still meet.
+      beatMillis = Long.highestOneBit(Math.clamp(rate / RATE_PER_MILLI, 1, BEAT_MILLIS_MAX));
+      windowBeganNanos += elapsed;
       commands = 0;
-      squares = 0;
     }
   }
 
+  /** The delay to schedule with for the next beat, or 0 to go ahead. */
   long millis() {
-    return millis;
+    return Math.floorMod(-Math.ceilDiv(lane.nanos(), MILLI), beatMillis);
   }
 }

@@ -158,7 +158,7 @@ final class Proposer {
       return;
     }
     flushDue = true;
-    long pause = linger.millis() - millisSinceEntry();
+    long pause = linger.millis();
     if (pause > 0) {
       lane.schedule(pause, this::flush);
     } else {

@@ -218,7 +218,7 @@ public final class Replica implements StateMachine {
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
-    linger.noteApplied(entry);
+    linger.noteApplied(entry.getCommandsCount());
     if (leading != null) {
       leading.heads.written(batch);
       leading.proposer.oldestApplied();
