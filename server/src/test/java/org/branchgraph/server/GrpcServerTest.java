@@ -175,6 +175,11 @@ class GrpcServerTest {
 
   private final class Echo implements Frontend {
     @Override
+    public boolean leads() {
+      return false;
+    }
+
+    @Override
     public Lane lane() {
       return lanes.all().getFirst();
     }

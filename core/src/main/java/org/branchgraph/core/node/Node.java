@@ -72,7 +72,7 @@ public final class Node {
       services.registerOnControlLane();
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
-      Entrance entrance = new Entrance(gateway, api, membership);
+      Entrance entrance = new Entrance(gateway, api, membership, services.replicas());
       catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }

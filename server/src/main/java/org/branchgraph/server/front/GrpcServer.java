@@ -112,7 +112,7 @@ public final class GrpcServer implements AutoCloseable {
     methods.add(
         ServerMethodDefinition.create(
             TransactionsGrpc.getSessionMethod(),
-            (call, headers) -> new SessionCall(call, headers, next(sessions), metrics).start()));
+            (call, headers) -> new SessionCall(call, headers, forSession(), metrics).start()));
     frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
 
     Map<String, ServerServiceDefinition.Builder> byService = new LinkedHashMap<>();
@@ -127,11 +127,18 @@ public final class GrpcServer implements AutoCloseable {
     return ServerMethodDefinition.create(
         method,
         (call, headers) ->
-            new UnaryCall<>(call, headers, next(unaryCalls), unaryPlaces, metrics).start());
+            new UnaryCall<>(call, headers, next(frontends, unaryCalls), unaryPlaces, metrics)
+                .start());
   }
 
-  private Frontend next(AtomicInteger turn) {
-    return frontends.get(Math.floorMod(turn.getAndIncrement(), frontends.size()));
+  /** Spares the lanes that lead shards, as long as they are few: they would fill up first. */
+  private Frontend forSession() {
+    List<Frontend> free = frontends.stream().filter(each -> !each.leads()).toList();
+    return next(3 * free.size() >= 2 * frontends.size() ? free : frontends, sessions);
+  }
+
+  private static Frontend next(List<Frontend> choices, AtomicInteger turn) {
+    return choices.get(Math.floorMod(turn.getAndIncrement(), choices.size()));
   }
 
   /** Stops listening, and cuts off the calls that are still under way. */
