@@ -24,7 +24,7 @@ public final class SimCluster {
   private static final int SEEDS_MAX = 3;
 
   /** Never reached, because the cache library evicts at random. */
-  private static final long CACHE_BYTES = 1 << 30;
+  private static final long CACHE_BYTES = 64 << 20;
 
   private static final long HEALING_MILLIS_MAX = 180_000;
   private static final long STATUS_PAUSE_MILLIS = 200;

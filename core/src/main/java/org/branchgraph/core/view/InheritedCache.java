@@ -2,7 +2,13 @@ package org.branchgraph.core.view;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InheritedCache {
   private static final int INTERVALS_MAX = 4;
-  private static final int ENTRY_OVERHEAD_BYTES = 300;
-  private static final int VERSION_OVERHEAD_BYTES = 130;
+  private static final int ENTRY_OVERHEAD_BYTES = 250;
 
-  private record Key(int layer, ByteString from, ByteString to) {}
+  /** The table is made large at once, since growing it stops every lane for up to 200 ms. */
+  private static final int BYTES_PER_SLOT = 512;
 
-  private record Entry(Page page, long from, long until, @Nullable Entry older) {
+  /** The page is kept serialized: the JVM's pauses grow with the objects that it has to move. */
+  private record Entry(ByteString page, long from, long until, @Nullable Entry older) {
     int bytes() {
-      int own = page.getSerializedSize() + page.getVersionsCount() * VERSION_OVERHEAD_BYTES;
-      return ENTRY_OVERHEAD_BYTES + own + (older == null ? 0 : older.bytes());
+      return ENTRY_OVERHEAD_BYTES + page.size() + (older == null ? 0 : older.bytes());
     }
 
     /** The first few, without the one that begins at this stamp. */
@@ -37,15 +43,16 @@ public final class InheritedCache {
 
   final LayerFilters filters;
 
-  private final Cache<Key, Entry> cache;
+  private final Cache<ByteString, Entry> cache;
 
   public InheritedCache(long bytes) {
     filters = new LayerFilters(bytes / 8);
     cache =
         Caffeine.newBuilder()
             .executor(Runnable::run)
+            .initialCapacity(Ints.saturatedCast(bytes / BYTES_PER_SLOT))
             .maximumWeight(bytes - bytes / 8)
-            .<Key, Entry>weigher((key, entry) -> entry.bytes())
+            .<ByteString, Entry>weigher((key, entry) -> key.size() + entry.bytes())
             .build();
   }
 
@@ -53,23 +60,45 @@ public final class InheritedCache {
   @Nullable Page get(Layer layer, Span span) {
     for (Entry entry = cache.getIfPresent(key(layer, span)); entry != null; entry = entry.older()) {
       if (entry.from() <= layer.stamp() && layer.stamp() <= entry.until()) {
-        return entry.page();
+        return parse(entry.page());
       }
     }
     return null;
   }
 
   void put(Layer layer, Span span, Page page, long from, long until) {
+    ByteString bytes = page.toByteString();
     cache
         .asMap()
         .compute(
             key(layer, span),
             (key, known) ->
                 new Entry(
-                    page, from, until, known == null ? null : known.keep(INTERVALS_MAX - 1, from)));
+                    bytes,
+                    from,
+                    until,
+                    known == null ? null : known.keep(INTERVALS_MAX - 1, from)));
   }
 
-  private static Key key(Layer layer, Span span) {
-    return new Key(layer.id(), span.getFrom(), span.getTo());
+  private static Page parse(ByteString bytes) {
+    if (bytes.isEmpty()) {
+      return Page.getDefaultInstance();
+    }
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return Page.parseFrom(input);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ByteString key(Layer layer, Span span) {
+    ByteString from = span.getFrom();
+    ByteBuffer key = ByteBuffer.allocate(2 * Integer.BYTES + from.size() + span.getTo().size());
+    key.putInt(layer.id()).putInt(from.size());
+    from.copyTo(key);
+    span.getTo().copyTo(key);
+    return UnsafeByteOperations.unsafeWrap(key.array());
   }
 }
