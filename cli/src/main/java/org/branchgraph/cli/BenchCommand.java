@@ -61,7 +61,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--streams",
       description =
-          "Connections to each node. Default: as many as the generator has cores, up to 4.")
+          "Connections to each node. Default: one for two of the generator's cores, up to 4.")
   private int streams;
 
   @Option(
@@ -155,7 +155,9 @@ final class BenchCommand implements Callable<Integer> {
     Path mirror = ownPartner ? started.getLast().clientConfig() : partner;
     return new Venue(
         tested.withStreams(
-            streams > 0 ? streams : Math.min(4, Runtime.getRuntime().availableProcessors())),
+            streams > 0
+                ? streams
+                : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
         config == null ? started.getFirst() : null,
         mirror == null ? null : Config.load(mirror),
         run != null ? run : "bench" + Integer.toHexString(ThreadLocalRandom.current().nextInt()),

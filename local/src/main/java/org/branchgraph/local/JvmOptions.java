@@ -32,6 +32,11 @@ final class JvmOptions {
   /** The rest is for the stores' caches, the page cache and clients. */
   private static final double HEAPS_SHARE_OF_MEMORY = 0.3;
 
+  /** Huge pages round every region of memory up, which small nodes cannot afford. */
+  private static final long HUGE_PAGES_FROM_MIB = 2048;
+
+  private static final int PAUSE_THREADS_MAX = 8;
+
   private JvmOptions() {}
 
   static List<String> forNode(ClusterSpec spec) {
@@ -45,7 +50,10 @@ final class JvmOptions {
     options.add("-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, spec.nodes()));
     options.add("-Xmx" + heapMib + "m");
     boolean crowded = spec.nodes() > 2 * cores;
-    options.addAll(crowded ? FRUGAL : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    options.addAll(crowded ? FRUGAL : brisk(cores, spec.nodes()));
+    if (!crowded && heapMib >= HUGE_PAGES_FROM_MIB) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
     // Unlike -Xms, a percentage gives way to a smaller -Xmx among the caller's options.
     double firstHeapPercent = 100.0 * (crowded ? 32 : heapMib / 8) / memoryMib();
     options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", firstHeapPercent));
@@ -54,6 +62,20 @@ final class JvmOptions {
     }
     options.addAll(spec.jvmOptions());
     return options;
+  }
+
+  /**
+   * Keeps pauses short. What outlives one is nearly all cached, and not worth copying again. Nodes
+   * seldom pause together, so each may borrow a neighbour's cores.
+   */
+  private static List<String> brisk(int cores, int nodes) {
+    int share = Math.ceilDiv(cores, nodes);
+    int threads = Math.min(cores, Math.max(share, Math.min(2 * share, PAUSE_THREADS_MAX)));
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=15",
+        "-XX:MaxTenuringThreshold=1",
+        "-XX:ParallelGCThreads=" + threads);
   }
 
   /** Counts the cores in a list such as {@code 0-3,8}; with none, those this process may use. */

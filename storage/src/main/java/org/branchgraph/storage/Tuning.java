@@ -118,6 +118,8 @@ final class Tuning implements AutoCloseable {
         .setMaxWriteBufferNumber(BUFFERS_PER_COLUMN)
         .setMaxBytesForLevelBase(Math.max(64 * MIB, 4 * bufferBytes))
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Every flush spans all keys, so each compaction rewrites the whole next level.
+        .setLevel0FileNumCompactionTrigger(8)
         // A stalled write blocks a whole lane, which is worse than slower reads.
         .setLevel0SlowdownWritesTrigger(40)
         .setLevel0StopWritesTrigger(80);
