@@ -20,6 +20,7 @@ final class Measurement {
   private static final double TRIAL_SECONDS_MAX = 4;
   private static final int ATTEMPTS_MAX = 6;
   private static final double STEP_DOWN = 0.8;
+  private static final double SMALL_STEP_DOWN = 0.9;
   private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int QUIET_FORKS = 20;
 
@@ -74,7 +75,7 @@ final class Measurement {
     List<String> stepDowns = new ArrayList<>();
     // A kill is expected to break the limits, so it is no reason to step down.
     int attempts = workload.killNodeAtSecond() == null ? ATTEMPTS_MAX : 1;
-    for (int attempt = 1; ; attempt++, rate *= STEP_DOWN) {
+    for (int attempt = 1; ; attempt++) {
       boolean last = attempt == attempts;
       Outcome outcome = measure(forks.get(), new Traffic.Open(rate, !last));
       List<String> misses = outcome.tally.misses();
@@ -86,6 +87,7 @@ final class Measurement {
       stepDowns.add(describe(rate) + ": " + String.join(", ", misses));
       progress.accept("The limits were missed at " + stepDowns.getLast() + ". Stepping down.");
       discard(outcome.scenarios);
+      rate *= outcome.tally.isNearLimits() ? SMALL_STEP_DOWN : STEP_DOWN;
     }
   }
 
