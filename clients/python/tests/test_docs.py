@@ -13,8 +13,8 @@ from cluster import LAUNCHER, NODES, free_ports
 ROOT = LAUNCHER.parent
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
 
-# These would change the machine, or run this test again.
-NOT_RUN = re.compile(r"^(pip install|export PYTHONPATH|mvn |\./test).*$", re.M)
+# These would change the machine or run this test again; the Java tests run the demo.
+NOT_RUN = re.compile(r"^(pip |mvn |export PYTHONPATH|\./branchgraph demo|\./test).*$", re.M)
 
 
 class Reader:
