@@ -6,7 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -14,12 +14,14 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
 
 /** Serves a replica's reads. It answers at a stamp only when nothing more can commit below it. */
 final class ReplicaReads {
   private static final long WAIT_MILLIS = 1000;
   private static final int SPANS_PER_TURN = 16;
   private static final long SLOW_TURN_NANOS = 100_000;
+  private static final long RECENTLY = 500 * Stamps.MILLISECOND;
   private static final int RESERVED_ENTITIES_MAX = 64;
 
   private final Replica replica;
@@ -117,17 +119,18 @@ final class ReplicaReads {
   }
 
   private void reserve(Leader leader, ReadRequest request) {
-    long[] positions =
-        Footprint.ofReads(request.getLayer(), request.getSpansList()).positions().toLongArray();
-    Arrays.sort(positions);
+    List<Span> spans =
+        request.getSpansList().stream()
+            .filter(Spans::isWithinEntity)
+            .sorted(Comparator.comparing(Span::getFrom, Spans.ORDER))
+            .toList();
     Deadline patience = replica.lane.deadline(WAIT_MILLIS);
-    for (long position : positions) {
-      boolean beingWritten =
-          replica.locks.at(position).stream()
-              .anyMatch(hold -> hold.footprint.writesOwnedAt(position));
+    for (Span span : spans) {
+      long position = Keys.position(request.getLayer(), span.getFrom());
+      boolean busy = isBusy(leader, request.getLayer(), span, position);
       Claim claim =
           tookTurn ? request.getClaim().toBuilder().setHolding(true).build() : request.getClaim();
-      if (leader.reservations.reserve(position, claim, beingWritten)) {
+      if (leader.reservations.reserve(position, claim, busy)) {
         tookTurn = true;
         // Writers may be waiting behind these locks; reading before them would be in vain.
         for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
@@ -135,6 +138,14 @@ final class ReplicaReads {
         }
       }
     }
+  }
+
+  /** An entity that was just written will probably be written again before the reader commits. */
+  private boolean isBusy(Leader leader, int layer, Span span, long position) {
+    return replica.locks.at(position).stream()
+            .anyMatch(hold -> hold.footprint.writesOwnedAt(position))
+        || ((Spans.parts(span) & Side.STATE.parts()) != 0
+            && replica.cached(layer, span, leader.proposer.now() - RECENTLY) == null);
   }
 
   /** Waits until the store holds every version of the spans that there will be up to the stamp. */

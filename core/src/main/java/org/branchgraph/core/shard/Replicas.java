@@ -78,6 +78,13 @@ public final class Replicas {
           return Empty.getDefaultInstance();
         });
     rpc.serve(
+        ShardCalls.RELEASE,
+        (shard, release) -> {
+          Footprint read = Footprint.ofReads(release.getLayer(), release.getReads().getSpansList());
+          get(shard).requireLeader().reservations.release(read, release.getClaim());
+          return Empty.getDefaultInstance();
+        });
+    rpc.serve(
         ShardCalls.REFRESH,
         (shard, request) -> {
           new ReplicaReads(get(shard)).refresh(request);

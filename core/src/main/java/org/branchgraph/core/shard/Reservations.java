@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * ends any deadlock, and the commit's own checks decide.
  */
 final class Reservations {
-  private static final long FIRST_TURN_MILLIS = 15;
+  private static final long FIRST_TURN_MILLIS = 30;
   private static final long HURRIED_TURN_MILLIS = 10;
-  private static final int DOUBLINGS_MAX = 4;
+  private static final int DOUBLINGS_MAX = 3;
   private static final int QUEUE_MAX = 1024;
 
   /** Shorter than a gateway waits for an answer, so that it never takes a queue for a dead node. */
@@ -55,10 +55,10 @@ final class Reservations {
    * Waits for a turn if the entity is busy or this is a retry; false if it took none. Fails with
    * {@code LOCKED} if the turn has not come yet.
    */
-  boolean reserve(long position, Claim claim, boolean beingWritten) {
+  boolean reserve(long position, Claim claim, boolean busy) {
     Turn turn = current(position);
     if (turn == null) {
-      boolean worthIt = beingWritten || claim.getRetries() != 0;
+      boolean worthIt = busy || claim.getRetries() != 0;
       if (worthIt) {
         queues.put(position, new Queue());
         begin(position, claim);

@@ -22,6 +22,9 @@ public final class ShardCalls {
   public static final Method<RefreshRequest, Empty> REFRESH =
       new Method<>("shard.refresh", RefreshRequest.parser(), Empty.parser());
 
+  public static final Method<Release, Empty> RELEASE =
+      new Method<>("shard.release", Release.parser(), Empty.parser());
+
   public static final Method<StatusRequest, ReplicaStatus> STATUS =
       new Method<>("shard.status", StatusRequest.parser(), ReplicaStatus.parser());
 

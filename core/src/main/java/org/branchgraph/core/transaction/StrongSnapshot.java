@@ -18,6 +18,8 @@ import org.branchgraph.core.shard.ReadReply;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.RefreshRequest;
+import org.branchgraph.core.shard.Release;
+import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.view.InheritedRead;
 
@@ -34,6 +36,7 @@ final class StrongSnapshot implements Snapshot {
   private static final int SPANS_MAX = 200_000;
 
   private static final int RETRIES_BEFORE_BARRIER = 3;
+  private static final long RELEASE_MILLIS = 1000;
 
   /** Beyond this many, every transaction cannot afford to ask all shards, or to depend on them. */
   private static final int STEADY_SHARDS_MAX = 16;
@@ -155,6 +158,30 @@ final class StrongSnapshot implements Snapshot {
     return gateway
         .lane()
         .spawn(() -> gateway.router().leaderCall(shard, ShardCalls.REFRESH, request, deadline));
+  }
+
+  /** Lets writers go on at once, instead of when its turns run out. Does not wait. */
+  void releaseTurns() {
+    if (!tookTurn || read.size() > FEW_SPANS) {
+      return;
+    }
+    int layer = layers.branch().getId();
+    Release.Builder release = Release.newBuilder().setLayer(layer).setClaim(claim);
+    Router router = gateway.router();
+    Deadline deadline = gateway.lane().deadline(RELEASE_MILLIS);
+    gateway
+        .lane()
+        .start(
+            () ->
+                Participants.split(gateway.catalog().view(), layer, reads())
+                    .forEach(
+                        (shard, part) ->
+                            router.send(
+                                router.leaderOf(shard, deadline),
+                                shard,
+                                ShardCalls.RELEASE,
+                                release.setReads(part).build(),
+                                deadline)));
   }
 
   private void remember(List<Span> spans, List<Page> pages) {

@@ -257,6 +257,13 @@ public final class Transaction {
         : snapshot.read(spans, 0, false, deadline);
   }
 
+  /** A commit with edits has ended its turns already. */
+  void ended() {
+    if (steps.isEmpty() && snapshot instanceof StrongSnapshot strong) {
+      strong.releaseTurns();
+    }
+  }
+
   long fixSnapshot() {
     if (snapshot.stamp() == 0) {
       snapshot.read(List.of(Spans.of(Keys.header(Keys.ROOT))), 0, false, deadline);

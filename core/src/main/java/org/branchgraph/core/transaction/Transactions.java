@@ -126,6 +126,7 @@ public final class Transactions {
 
   void end(Transaction transaction) {
     open.remove(transaction);
+    transaction.ended();
   }
 
   CommitId nextCommitId() {
