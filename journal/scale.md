@@ -1,0 +1,105 @@
+# Running on separate machines
+
+The simulation had shown 1,000 idle nodes. The question was what real machines, real latency and the
+whole offered load would break. The figures that stand are in [docs/scale.md](../docs/scale.md).
+
+## Faults first
+
+Two runs on six machines, `torture` beside the night mix, lost nothing and gave no wrong answer. The
+first still failed: two of the auditor's reads "stalled" for 6 and 10 s while a majority was down. The
+auditor had the default timeout of 10 s and was judged against the 3 s of the other clients. It now has
+3 s too. The second run passed, but it had no loss of a majority, so it did not repeat that case.
+
+## A branch on several shards had one gateway for each client
+
+A node recommended a better node only for a branch on one shard. All of a generator's work on `main`,
+and on any hot fork that had been split, went through its home node. I found this by reading, and did
+not measure the old way. A busy Java client now asks for the leaders of the branch's hash ranges, and
+sends each transaction to the leader of its first entity. That spreads the work, and saves a hop.
+
+## The recovery of wide commits fed on itself
+
+The first run on 200 nodes never finished loading. Each of 192 commits in flight had a prepare on
+nearly all 200 shards. A participant that hears no decision for a second asks all the others, so once
+commits ran late, each cost 40,000 logged refusals, which made the rest late too. One node held 113,000
+refusals and 150,000 fibers, lag passed 19 s and grew, and leaders were lost.
+
+Participants now wait longer the wider the commit is, they take turns by rank, and a lane has at most
+about 256 such calls under way. Commits on fewer than eight shards are treated as before. In the same
+step the loader went from 1 MiB to 8 MiB a commit on wide branches, since 1 MiB had put 1.5 records on
+each shard. Loading then took 67 s. Both changed at once, so I cannot say that either is enough alone,
+and there is no test that stages the storm.
+
+`main` now starts on at most 256 shards, because a fork calls every one of them.
+
+## The balancer moved the wrong thing
+
+A hot fork makes its node heavy, and the balancer answered by copying away the replicas of `main` on
+that node: 146 copies in the first 20 s of the mix on 200 nodes. A large shard now moves only for much
+load, or if that evens the disks. It made no difference to latency that I could see (weak p99 52 ms
+before, 66 ms after); disk writes fell from 22 to 14 KB a commit. I kept it because those shards are
+four times as large on 1,000 nodes. Empty shards are still shuffled too freely: 1,341 copies while
+the large basin was loading.
+
+## Strong transactions on the hottest entities: not solved
+
+With the skew of `night.json` the strong p99 is 46 ms on 50 nodes and 10 s on 200. Transactions that
+read a busy entity take turns at it. A turn lasts two or three round trips, a transaction that waits at
+one shard wastes its turn at another, and past some rate the queue only grows.
+
+My guess was that what one shard had answered went stale while the read queued at another. Moving the
+snapshot forward after the wait gave 10.2 s against 11.7 s, which is nothing, and I dropped it. The
+simulation shows the same cliff with 6 shards, 40 transactions and 600 weak edits a second over 300
+skewed entities:
+
+| Added delay of each message | Variant | p90, two seeds |
+| --- | --- | --- |
+| Up to 3 ms | As it is | 54, 53 ms |
+| Up to 8 ms | As it is | 1.4, 6.3 s |
+| Up to 8 ms | Fresh snapshot after a turn | 2.1, 8.7 s |
+| Up to 8 ms | First turn of 60 ms, not 15 | 6.9, 7.3 s |
+| Up to 8 ms | 40 ms, not 10, before an older waiter ends a turn | 7.2, 1.8 s |
+| Up to 8 ms | No barrier on later retries | 8.9, 9.1 s |
+
+No mix of these helped either. Half of these transactions only read the entity that they queue for, so
+turns that readers can share are what I would try next.
+
+## 1,000 nodes
+
+**What broke first was a cold start of the load.** The hottest of 3,000 branches gets a twentieth of
+all work, 20,000 operations a second, on a node with one data lane. Offered that at once, the node
+stopped answering the steward, and the steward splits only shards whose replicas all answer. Some shards
+stayed that way until the load ended. Only 160,000 of 205,000 commits a second got through, and the
+median edit took over 100 ms, although the typical node used half a core. I do not know why the median
+suffered so.
+
+I changed the generator, not the cluster: `ramp_seconds` raises the load evenly, the hot branches split
+on the way up, and the full rate then held. The proper fix is for an overloaded leader to keep reporting
+and to shed work, or to split by itself.
+
+**The skew of `night.json` cannot last at this rate.** The mix adds links to the entities that it reads,
+and a read returns all of them. By arithmetic, the hottest entity of the hottest branch would gain 90
+links a second and be read 490 times a second: 26 million links a second from one lane after ten
+minutes. So the long run has `entity_zipf` 0.8, and the real skew got 40 s. The same growth makes
+`main-only.json` a test of one entity: its rate search ended near 1,000 commits a second on both 6 and 24
+nodes, and I stopped it and compared fixed numbers of clients.
+
+**The sync was not run.** The partner could not hold `main`, so eight forks of the empty `main` were to
+get 750,000 records each from `import`. On 200 nodes one such import had taken 18 s. Here they wrote
+nothing for about four minutes, and by then the machine time was spent. My guess is that the import's
+look at whether its branch is empty walks past all 40 million newer entities of the parent.
+
+**Two things that I could not explain.** Just after the heal, all five nodes of one host that had not
+been cut off did not answer for some seconds. And the last pass of the run ended about two minutes after
+the load did; it may have been waiting for those imports.
+
+## Cold nodes
+
+Going from 3 to 12 to 6 nodes lost nothing, but p99 rose from about 16 ms to 0.9 s and then to 7.6 s.
+The handovers took under 0.3 s. The worst spell began when one node that had never led took two busy
+shards at once, on two cores that its JIT compiler also needed. Handing load to a cold node gradually
+is not built.
+
+## Cost
+
+903 core-hours in all, 740 of them for the 1,000 nodes: 1,784 cores for about 25 minutes.
