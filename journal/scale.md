@@ -8,7 +8,9 @@ whole offered load would break. The figures that stand are in [docs/scale.md](..
 Two runs on six machines, `torture` beside the night mix, lost nothing and gave no wrong answer. The
 first still failed: two of the auditor's reads "stalled" for 6 and 10 s while a majority was down. The
 auditor had the default timeout of 10 s and was judged against the 3 s of the other clients. It now has
-3 s too. The second run passed, but it had no loss of a majority, so it did not repeat that case.
+3 s too. The second run, with other faults, passed. So did the first one's faults when I repeated them
+after all the changes below. That repeat committed under half as many transactions as the first; it had
+other machines and a later build, and I did not find out which was the cause.
 
 ## A branch on several shards had one gateway for each client
 
@@ -102,4 +104,4 @@ is not built.
 
 ## Cost
 
-903 core-hours in all, 740 of them for the 1,000 nodes: 1,784 cores for about 25 minutes.
+904 core-hours in all, 740 of them for the 1,000 nodes: 1,784 cores for about 25 minutes.
