@@ -7,7 +7,7 @@ generation of forks. Gains measured against it are therefore understated.
 
 ## Figures
 
-One run each, on a 32-core AMD EPYC VM with one disk: nodes on 12 cores (the idle partner's too), generator on 4.
+One run each, on a 32-core Intel Xeon VM with one disk: nodes on 12 cores (the idle partner's too), generator on 4.
 **The other 16 cores were overloaded with builds and tests** (load average 70 to 90), and share the disk and
 the memory bus. PostgreSQL ran an hour earlier while the machine was quiet. So this table is a record of the
 starting point, and no fair comparison.

@@ -9,6 +9,10 @@ queuing, or if a write to the entity is in the log at that moment. Writers wait 
 only. A turn is advice and runs out by itself, so it needs no log entry and no recovery. Adding the third
 condition brought retries in the night mix from about 3.5% to about 1.5% (single runs at different rates).
 
+At about 25,000 commits a second retries again passed 1%, so an entity written in the last half second
+now counts as busy too, a first turn lasts 30 ms, and a transaction that ends without edits gives its
+turns back. That was not timed against the commit before it.
+
 **Wrong guess: expiry is enough against deadlock.** Turns grow to 240 ms for slow clients, and two
 transfers that read the same accounts in opposite orders wait that out, while each waiter's other turn
 expires. Now those that already hold a turn go first, oldest first, and an older one cuts the present

@@ -18,6 +18,7 @@ final class Measurement {
   private static final double WARMUP_GAIN_MIN = 1.05;
   private static final double FIRST_TRIAL_SHARE = 0.7;
   private static final double TRIAL_SECONDS_MAX = 4;
+  private static final double CLEARING_SECONDS_MAX = 25;
   private static final int ATTEMPTS_MAX = 6;
   private static final double STEP_DOWN = 0.8;
   private static final double SMALL_STEP_DOWN = 0.9;
@@ -208,6 +209,11 @@ final class Measurement {
   private void discard(Scenarios scenarios) {
     if (team.isFirst()) {
       scenarios.deleteForks(database);
+    }
+    if (workload.gc()) {
+      // Freeing a whole generation rewrites much of the store, and is no part of the workload.
+      double seconds = Math.min(CLEARING_SECONDS_MAX, workload.seconds() / 2);
+      Tasks.sleepUntil(System.nanoTime() + (long) (seconds * 1e9));
     }
   }
 
