@@ -77,6 +77,10 @@ core-second; 6.2 GB), after 24,500 had missed with a strong p99 of 63 ms. A near
 10% instead of 20%. Offered 65,000 commits/s, the earlier code committed 41,000, about its peak, but fell
 to 31,000 in the last 5 s.
 
+The search also spoiled its own result. It deleted each attempt's 3,000 forks, and by our reading of the code
+freeing them then rewrote the store during the next attempt. With a pause between attempts, the default night on the
+Xeon machine ended at 12,320 commits/s instead of 7,830 (one run each, with different work on the other cores).
+
 ## What limits it
 
 - **Strong p99 binds first.** A strong transaction takes two log rounds, and from about 25,000 commits/s
