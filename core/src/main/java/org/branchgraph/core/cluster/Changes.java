@@ -35,7 +35,11 @@ public final class Changes {
     if (shard.getFrom() == position) {
       return false;
     } else if (running == null || running.getSplitAt() != position) {
-      beginSplit(update, shard.getId(), position, (int) Figure.LAST_SHARD_ID.in(update) + 1);
+      int child = new ShardIds(update.unguarded()).next();
+      if (child == 0) {
+        throw INVALID_ARGUMENT.because("a cluster has at most " + (Stamps.ISSUERS - 1) + " shards");
+      }
+      beginSplit(update, shard.getId(), position, child);
     }
     return true;
   }
@@ -44,13 +48,12 @@ public final class Changes {
     return view.get(TABLE, Integer.toString(group));
   }
 
-  /** The new shard's id must be above every id used so far. */
+  /** Does nothing if another split has taken the id, or a later one, since it was chosen. */
   static void beginSplit(Catalog.Update update, int shard, long position, int child) {
-    if (child >= Stamps.ISSUERS) {
-      throw INVALID_ARGUMENT.because("the cluster has used up its " + (child - 1) + " shard ids");
+    if (Figure.LAST_SHARD_ID.in(update) < child) {
+      Figure.LAST_SHARD_ID.set(update, child);
+      begin(update, Change.newBuilder().setGroup(shard).setSplitAt(position).setChild(child));
     }
-    Figure.LAST_SHARD_ID.set(update, child);
-    begin(update, Change.newBuilder().setGroup(shard).setSplitAt(position).setChild(child));
   }
 
   /** At most one move to a node may begin in an update, which does not see its own writes. */

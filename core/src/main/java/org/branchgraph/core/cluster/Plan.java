@@ -14,12 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +36,11 @@ final class Plan {
   private final Map<Integer, Spread> spreads = new HashMap<>();
   private final Set<Integer> decided = new HashSet<>();
   private final List<Step> steps = new ArrayList<>();
-  private int splits;
+  private final ShardIds shardIds;
 
   Plan(Census census) {
     this.census = census;
+    shardIds = new ShardIds(census.view);
     staying = Roster.staying(census.view);
     for (NodeRow node : census.nodes()) {
       seats.put(node.getAddress(), new Seat(node, census.report(node.getAddress())));
@@ -147,17 +146,12 @@ final class Plan {
   /** Does nothing if the position is not inside the shard: its report may be older than its row. */
   void split(Census.Group group, long position, String reason) {
     boolean inside = position > group.row.getFrom() && position < group.row.getTo();
-    long child = Figure.LAST_SHARD_ID.in(census.view) + splits + 1;
-    if (inside && child < Stamps.ISSUERS) {
-      splits++;
+    int child = inside ? shardIds.next() : 0;
+    if (child != 0) {
       decide(
           group,
           "Splitting shard " + group.id() + ": " + reason,
-          update -> {
-            if (Figure.LAST_SHARD_ID.in(update) < child) {
-              Changes.beginSplit(update, group.id(), position, (int) child);
-            }
-          });
+          update -> Changes.beginSplit(update, group.id(), position, child));
     }
   }
 

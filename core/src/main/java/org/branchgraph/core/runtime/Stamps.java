@@ -26,8 +26,13 @@ public final class Stamps {
     return toUnixMicros(stamp) / 1000;
   }
 
-  /** A stamp of this issuer, above the given one. */
-  public static long next(long after, int issuer) {
-    return ((after >> ISSUER_BITS) + 1) << ISSUER_BITS | issuer;
+  /** The bits that mark a shard's stamps. No two shards that exist at once have the same. */
+  public static int issuerOf(int shard) {
+    return shard & (ISSUERS - 1);
+  }
+
+  /** A stamp of this shard, above the given one. */
+  public static long next(long after, int shard) {
+    return ((after >> ISSUER_BITS) + 1) << ISSUER_BITS | issuerOf(shard);
   }
 }

@@ -96,7 +96,7 @@ public final class Replica implements StateMachine {
   /** The shards that the store has state of, as they are now. */
   public static List<Shard> stored(Store store) {
     List<Shard> shards = new ArrayList<>();
-    byte[] end = KeyRange.ofGroup(Stamps.ISSUERS).from();
+    byte[] end = KeyRange.ofGroup(KeyRange.NODE_GROUP).from();
     try (Cursor cursor = store.scan(new KeyRange(Column.META, KeyRange.ofGroup(1).from(), end))) {
       while (cursor.valid()) {
         int id = Ints.fromByteArray(cursor.key());

@@ -13,9 +13,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MoveRequest;
@@ -23,8 +25,12 @@ import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -234,6 +240,42 @@ class StewardTest {
           SimBranch late = client.branch("main").fork("late");
           create(late, "e", 1);
           assertThat(entities(late)).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aClusterGoesOnSplittingOnceItHasMadeMoreShardsThanStampsCanTellApart() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(2, 1));
+          Gateway gateway = cluster.node(0).gateway();
+          Consumer<Catalog.Update> age =
+              update -> Figure.LAST_SHARD_ID.set(update, Stamps.ISSUERS - 2);
+          var unused =
+              gateway
+                  .lane()
+                  .submit(
+                      () -> {
+                        gateway.catalog().change(gateway.lane().deadline(5000), age);
+                        return Done.DONE;
+                      });
+          world.sleep(1000);
+          Writer writer = new Writer(cluster, cluster.client().branch("main"), 4, 20);
+
+          for (int shard : List.of(1, 2, Stamps.ISSUERS - 1)) {
+            SplitRequest split = SplitRequest.newBuilder().setShard(shard).build();
+            cluster.client().call(ClusterGrpc.getSplitShardMethod(), split);
+            awaitSettled(cluster, status -> true);
+          }
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.nodes().forEach(SimNode::start);
+          cluster.awaitHealthy();
+          ClusterStatus status = cluster.status();
+
+          writer.stopAndCheck();
+          assertThat(status.getShardsList().stream().map(shard -> Stamps.issuerOf(shard.getId())))
+              .containsExactlyInAnyOrder(0, 1, 2, 3, Stamps.ISSUERS - 1, 4, 5);
         });
   }
 

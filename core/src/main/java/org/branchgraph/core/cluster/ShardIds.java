@@ -1,0 +1,39 @@
+package org.branchgraph.core.cluster;
+
+import java.util.BitSet;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.store.KeyRange;
+
+/**
+ * Deals out the ids of new shards. An id is never used twice, so nothing that a node remembers of a
+ * dropped shard can be taken for a new one. Only its low bits, which mark the shard's stamps, are
+ * used again once no shard has them.
+ */
+final class ShardIds {
+  private final BitSet issuers = new BitSet();
+  private final long end;
+  private int last;
+
+  ShardIds(CatalogView view) {
+    last = (int) Figure.LAST_SHARD_ID.in(view);
+    end = Math.min((long) last + Stamps.ISSUERS, KeyRange.NODE_GROUP);
+    // A stamp that is read from a clock has these bits clear.
+    issuers.set(0);
+    view.shards().forEach(shard -> issuers.set(Stamps.issuerOf(shard.getId())));
+    view.rows(Changes.TABLE, "")
+        .values()
+        .forEach(change -> issuers.set(Stamps.issuerOf(change.getChild())));
+  }
+
+  /** 0 if the cluster has as many shards as it can have. */
+  int next() {
+    while (last + 1 < end) {
+      if (!issuers.get(Stamps.issuerOf(++last))) {
+        return last;
+      }
+    }
+    return 0;
+  }
+}
