@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -28,14 +28,17 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Layout layout;
   private final boolean temporary;
-  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
-  private volatile ClusterSpec spec;
+  private final List<LocalNode> nodes;
+  private final ClusterSpec spec;
 
   private LocalCluster(Path dir, ClusterSpec spec, boolean temporary) {
     this.layout = new Layout(dir.toAbsolutePath().normalize());
     this.temporary = temporary;
     this.spec = spec;
-    addNodes();
+    this.nodes =
+        IntStream.range(0, spec.nodes())
+            .mapToObj(i -> new LocalNode(layout, i, spec.addressOf(i), () -> launcher().node(i)))
+            .toList();
   }
 
   /** Makes the cluster, or starts its nodes that are down. They outlive this process. */
@@ -108,7 +111,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<LocalNode> nodes() {
-    return List.copyOf(nodes);
+    return nodes;
   }
 
   public LocalNode node(int index) {
@@ -126,15 +129,6 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Adds nodes. The cluster moves data to them in its own time. */
-  public synchronized void growTo(int count) {
-    ClusterSpec grown = spec.withNodes(count).following(spec);
-    grown.validate();
-    spec = grown;
-    addNodes();
-    up();
   }
 
   /** Returns once every shard has all its replicas caught up, or throws what is wrong. */
@@ -231,13 +225,6 @@ public final class LocalCluster implements AutoCloseable {
   private void discard() {
     nodes.forEach(LocalNode::wipe);
     Stream.of(layout.spec(), layout.credentials(), layout.founding()).forEach(Layout::deleteTree);
-  }
-
-  private void addNodes() {
-    for (int i = nodes.size(); i < spec.nodes(); i++) {
-      int index = i;
-      nodes.add(new LocalNode(layout, index, spec.addressOf(index), () -> launcher().node(index)));
-    }
   }
 
   private Launcher launcher() {
