@@ -2,7 +2,9 @@ package org.branchgraph.bench;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** Runs the system's small programs. */
 public final class Tools {
@@ -24,5 +26,8 @@ public final class Tools {
   /** Confines this process's threads, and those it starts later, to cores such as {@code 0-3}. */
   public static void pinThisProcess(String cores) {
     run("taskset", "-a", "-p", "-c", cores, Long.toString(ProcessHandle.current().pid()));
+    // It was sized for the whole machine, and carriers that share a core only wake each other.
+    ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+        .setParallelism(Runtime.getRuntime().availableProcessors());
   }
 }

@@ -106,9 +106,9 @@ public final class Branch {
   }
 
   public CompletableFuture<Optional<LinkedEntity>> readAsync(String id, boolean content) {
-    return transaction(Isolation.WEAK)
-        .getLinkedOnce(List.of(id), content)
-        .thenApply(found -> found.get(0));
+    var conversation =
+        new Conversation(database, route, level(Isolation.WEAK).setSteady(true), false);
+    return Reads.once(conversation, Edits.id(id), content);
   }
 
   /** Forks a branch that holds every commit acknowledged so far. */

@@ -1,7 +1,6 @@
 package org.branchgraph.client;
 
 import java.util.concurrent.TimeUnit;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 
 /** One request of a session. Exactly one of its two callbacks is called. */
@@ -27,7 +26,7 @@ abstract class Call {
   }
 
   /** The node answered, perhaps with a problem. */
-  abstract void answered(Reply reply);
+  abstract void answered(Answer answer);
 
   /** No answer will come. */
   abstract void failed(BranchgraphException error);

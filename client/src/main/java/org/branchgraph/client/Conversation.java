@@ -6,7 +6,6 @@ import org.branchgraph.api.Begin;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.ErrorCode;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
 import org.branchgraph.api.Rollback;
@@ -51,7 +50,7 @@ final class Conversation {
   }
 
   /** Sends edits and then an operation. The previous exchange must be over. */
-  CompletableFuture<Reply> exchange(List<Edit> edits, Request.Builder operation) {
+  CompletableFuture<Answer> exchange(List<Edit> edits, Request.Builder operation) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -70,7 +69,7 @@ final class Conversation {
     }
     var operation = Request.newBuilder();
     operation.getCommitBuilder();
-    return exchange(edits, operation).thenApply(reply -> reply.getCommitted().getStamp());
+    return exchange(edits, operation).thenApply(Answer::stamp);
   }
 
   /** Notes that the node has ended the transaction. */
@@ -96,7 +95,7 @@ final class Conversation {
     }
 
     @Override
-    void answered(Reply reply) {}
+    void answered(Answer answer) {}
 
     @Override
     void failed(BranchgraphException error) {}
@@ -104,7 +103,7 @@ final class Conversation {
 
   /** One operation with the edits before it, which go ahead in pieces if they are large. */
   private final class Exchange {
-    final CompletableFuture<Reply> result = new CompletableFuture<>();
+    final CompletableFuture<Answer> result = new CompletableFuture<>();
     private final Attempts attempts = database.newAttempts();
     private final List<Edit> edits;
     private final Request.Builder operation;
@@ -144,7 +143,10 @@ final class Conversation {
       }
       boolean last = editsSent == edits.size();
       var request = last ? operation.clearBegin().clearEdits() : Request.newBuilder();
-      request.setTransaction(id).addAllEdits(edits.subList(from, editsSent));
+      request.setTransaction(id);
+      for (int i = from; i < editsSent; i++) {
+        request.addEdits(edits.get(i));
+      }
       if (first) {
         request.setBegin(begin.setOwnLast(route.ownLast()).setStretches(route.wantsStretches()));
       }
@@ -177,15 +179,15 @@ final class Conversation {
       return request.hasCommit() && anchor != null;
     }
 
-    private void succeed(Reply reply) {
+    private void succeed(Answer answer) {
       observed = true;
-      if (reply.hasCommitted()) {
+      if (answer.committed != null) {
         ended();
         if (anchor != null) {
-          route.committed(reply.getCommitted().getStamp());
+          route.committed(answer.stamp());
         }
       }
-      result.complete(reply);
+      result.complete(answer);
     }
 
     private void fail(BranchgraphException error) {
@@ -214,8 +216,9 @@ final class Conversation {
                 if (error != null) {
                   fail((BranchgraphException) error);
                 } else if (stamp != 0) {
-                  var committed = Committed.newBuilder().setStamp(stamp);
-                  succeed(Reply.newBuilder().setCommitted(committed).build());
+                  var answer = new Answer();
+                  answer.committed = Committed.newBuilder().setStamp(stamp).build();
+                  succeed(answer);
                 } else if (cause.code() == ErrorCode.INTERNAL) {
                   fail(cause);
                 } else {
@@ -237,18 +240,18 @@ final class Conversation {
       }
 
       @Override
-      void answered(Reply reply) {
-        route.learn(reply);
-        if (reply.hasProblem()) {
+      void answered(Answer answer) {
+        route.learn(answer);
+        if (answer.problem != null) {
           ended();
-          BranchgraphException error = BranchgraphException.of(reply.getProblem());
+          BranchgraphException error = BranchgraphException.of(answer.problem);
           ErrorCode code = error.code();
           settle(error, code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL);
           return;
         }
         if (last) {
-          snapshot = reply.getSnapshot() != 0 ? reply.getSnapshot() : snapshot;
-          succeed(reply);
+          snapshot = answer.snapshot != 0 ? answer.snapshot : snapshot;
+          succeed(answer);
         } else {
           proceed();
         }

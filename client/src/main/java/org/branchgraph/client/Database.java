@@ -1,9 +1,6 @@
 package org.branchgraph.client;
 
 import io.grpc.MethodDescriptor;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -13,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
@@ -46,7 +43,8 @@ public final class Database implements AutoCloseable {
 
   private final Config config;
   private final long timeoutNanos;
-  private final EventLoopGroup loops;
+  private final List<Loop> loops;
+  private final AtomicInteger connections = new AtomicInteger();
   private final List<Nodes> pools;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final long clientId = RANDOM.nextLong();
@@ -55,13 +53,17 @@ public final class Database implements AutoCloseable {
   private Database(Config config) {
     this.config = config;
     this.timeoutNanos = config.timeout().toNanos();
-    int threads =
-        Math.min(
-            Runtime.getRuntime().availableProcessors(), config.nodes().size() * config.streams());
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory(Nodes.THREADS, true), NioIoHandler.newFactory());
-    this.pools = Stream.generate(() -> new Nodes(config, loops)).limit(config.streams()).toList();
+    // Each further thread makes all of them wake more often for less work.
+    int cores = Runtime.getRuntime().availableProcessors();
+    int threads = Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
+    var factory = new DefaultThreadFactory(Nodes.THREADS, true);
+    this.loops = Stream.generate(() -> new Loop(factory)).limit(threads).toList();
+    this.pools =
+        Stream.generate(() -> new Nodes(config, this::nextLoop)).limit(config.streams()).toList();
+  }
+
+  private Loop nextLoop() {
+    return loops.get(connections.getAndIncrement() % loops.size());
   }
 
   /** Connects with the {@code client.json} that {@code $BRANCHGRAPH_CONFIG} names. */
@@ -169,8 +171,7 @@ public final class Database implements AutoCloseable {
   @Override
   public void close() {
     pools.forEach(Nodes::close);
-    // Not at once: a channel that is still looking up its node's address will need its loop.
-    loops.shutdownGracefully(3, 10, TimeUnit.SECONDS);
+    loops.forEach(Loop::close);
   }
 
   Attempts newAttempts() {

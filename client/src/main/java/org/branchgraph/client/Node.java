@@ -16,7 +16,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
@@ -39,7 +38,7 @@ final class Node {
   private final Nodes nodes;
   private final String address;
   private final Config config;
-  private final EventLoop loop;
+  private final Loop loop;
   private final AtomicInteger watchers = new AtomicInteger();
 
   private volatile @Nullable Session session;
@@ -48,7 +47,7 @@ final class Node {
   private volatile long shunnedUntil = System.nanoTime();
   private @Nullable ManagedChannel channel;
 
-  Node(Nodes nodes, String address, Config config, EventLoop loop) {
+  Node(Nodes nodes, String address, Config config, Loop loop) {
     this.nodes = nodes;
     this.address = address;
     this.config = config;
@@ -195,7 +194,7 @@ final class Node {
     if (channel == null) {
       channel =
           NettyChannelBuilder.forTarget("dns:///" + address, credentials())
-              .eventLoopGroup(loop)
+              .eventLoopGroup(loop.thread())
               .channelType(NioSocketChannel.class)
               .directExecutor()
               .disableRetry()

@@ -1,12 +1,12 @@
 package org.branchgraph.client;
 
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that the client may use, and the choice among them. */
@@ -14,7 +14,7 @@ final class Nodes {
   static final String THREADS = "branchgraph-client";
 
   private final Config config;
-  private final EventLoopGroup loops;
+  private final Supplier<Loop> loops;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
   private final List<Node> all = new CopyOnWriteArrayList<>();
 
@@ -23,7 +23,7 @@ final class Nodes {
 
   private volatile boolean closed;
 
-  Nodes(Config config, EventLoopGroup loops) {
+  Nodes(Config config, Supplier<Loop> loops) {
     this.config = config;
     this.loops = loops;
     config.nodes().forEach(this::named);
@@ -99,7 +99,7 @@ final class Nodes {
   }
 
   private Node add(String address) {
-    var node = new Node(this, address, config, loops.next());
+    var node = new Node(this, address, config, loops.get());
     all.add(node);
     return node;
   }

@@ -1,7 +1,8 @@
 package org.branchgraph.client;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.branchgraph.api.Reply;
+import org.branchgraph.api.Problem;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
 
@@ -44,12 +45,15 @@ final class PendingCommit {
         .send(
             new Call(request, deadline, true) {
               @Override
-              void answered(Reply reply) {
-                if (reply.hasCommitted()) {
-                  route.committed(reply.getCommitted().getStamp());
-                  stamp.complete(reply.getCommitted().getStamp());
+              void answered(Answer answer) {
+                if (answer.committed != null) {
+                  route.committed(answer.stamp());
+                  stamp.complete(answer.stamp());
                 } else {
-                  failed(BranchgraphException.of(reply.getProblem()));
+                  failed(
+                      BranchgraphException.of(
+                          Objects.requireNonNullElse(
+                              answer.problem, Problem.getDefaultInstance())));
                 }
               }
 

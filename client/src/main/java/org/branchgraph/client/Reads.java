@@ -6,72 +6,78 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
-import org.branchgraph.api.LinkPage;
 import org.branchgraph.api.ListLinks;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Scan;
 import org.branchgraph.api.Traverse;
+import org.branchgraph.client.Answer.Found;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's reads, as requests and pages of replies. */
 final class Reads {
   private static final int IDS_PER_REQUEST = 5_000;
 
-  private final Function<Request.Builder, CompletableFuture<Reply>> ask;
+  private final Function<Request.Builder, CompletableFuture<Answer>> ask;
 
-  Reads(Function<Request.Builder, CompletableFuture<Reply>> ask) {
+  Reads(Function<Request.Builder, CompletableFuture<Answer>> ask) {
     this.ask = ask;
   }
 
-  /** With {@code last}, the node ends the transaction if one reply holds the whole answer. */
-  CompletableFuture<Page<Found>> get(
-      List<String> ids, boolean content, boolean links, boolean last) {
-    var get = Get.newBuilder().setContent(content).setLinks(links);
-    int asked = Math.min(ids.size(), IDS_PER_REQUEST);
-    get.addAllIds(ids.subList(0, asked));
-    return ask.apply(Request.newBuilder().setGet(get).setLast(last && asked == ids.size()))
-        .thenApply(
-            reply -> {
-              List<Found> found = reply.getEntities().getFoundList();
-              List<String> rest = ids.subList(found.size(), ids.size());
-              return new Page<>(
-                  found, rest.isEmpty() ? null : () -> get(rest, content, links, false));
+  /** Reads an entity and all its links, in a transaction that does nothing else. */
+  static CompletableFuture<Optional<LinkedEntity>> once(
+      Conversation conversation, String id, boolean content) {
+    var get = Get.newBuilder().addIds(id).setContent(content).setLinks(true);
+    return conversation
+        .exchange(List.of(), Request.newBuilder().setGet(get).setLast(true))
+        .thenCompose(
+            answer -> {
+              Found found = answer.found.get(0);
+              if (found.links().cursor().isEmpty()) {
+                return CompletableFuture.completedFuture(linked(found, found.links().links()));
+              }
+              // The node keeps the transaction open while there is more to fetch.
+              return new Reads(request -> conversation.exchange(List.of(), request))
+                  .withAllLinks(found)
+                  .whenComplete((linked, error) -> conversation.leave());
             });
   }
 
-  /** Whether a reply to {@link #get} left nothing to ask for. */
-  static boolean isWhole(Page<Found> page) {
-    for (Found found : page.items()) {
-      if (!found.getLinks().getCursor().isEmpty()) {
-        return false;
-      }
-    }
-    return page.next() == null;
+  CompletableFuture<Page<Found>> get(List<String> ids, boolean content, boolean links) {
+    var get = Get.newBuilder().setContent(content).setLinks(links);
+    get.addAllIds(ids.subList(0, Math.min(ids.size(), IDS_PER_REQUEST)));
+    return ask.apply(Request.newBuilder().setGet(get))
+        .thenApply(
+            answer -> {
+              List<String> rest = ids.subList(answer.found.size(), ids.size());
+              return new Page<>(
+                  answer.found, rest.isEmpty() ? null : () -> get(rest, content, links));
+            });
   }
 
   static Optional<Entity> entity(Found found) {
-    return found.hasEntity() ? Optional.of(Entity.of(found.getEntity())) : Optional.empty();
+    return Optional.ofNullable(found.entity());
+  }
+
+  private static Optional<LinkedEntity> linked(Found found, List<Link> links) {
+    return entity(found).map(entity -> new LinkedEntity(entity, links));
   }
 
   /** Fetches the links that did not fit beside their entities. */
   CompletableFuture<List<Optional<LinkedEntity>>> withAllLinks(List<Found> found) {
     List<CompletableFuture<Optional<LinkedEntity>>> each = new ArrayList<>(found.size());
-    for (Found one : found) {
-      each.add(
-          linksOf(one)
-              .all()
-              .thenApply(links -> entity(one).map(entity -> new LinkedEntity(entity, links))));
-    }
+    found.forEach(one -> each.add(withAllLinks(one)));
     return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> each.stream().map(CompletableFuture::join).toList());
   }
 
+  private CompletableFuture<Optional<LinkedEntity>> withAllLinks(Found found) {
+    return linksOf(found).all().thenApply(links -> linked(found, links));
+  }
+
   Page<Link> linksOf(Found found) {
-    return linkPage(
-        ListLinks.newBuilder().setId(found.getEntity().getId()).build(), found.getLinks());
+    String id = found.entity() == null ? "" : found.entity().id();
+    return linkPage(ListLinks.newBuilder().setId(id).build(), found.links());
   }
 
   static ListLinks listing(String id, boolean incoming, @Nullable String type) {
@@ -81,25 +87,23 @@ final class Reads {
 
   CompletableFuture<Page<Link>> links(ListLinks listing) {
     return ask.apply(Request.newBuilder().setLinks(listing))
-        .thenApply(reply -> linkPage(listing, reply.getLinks()));
+        .thenApply(answer -> linkPage(listing, answer.links));
   }
 
-  private Page<Link> linkPage(ListLinks listing, LinkPage page) {
-    List<Link> links = new ArrayList<>(page.getLinksCount());
-    page.getLinksList().forEach(link -> links.add(Link.of(link)));
-    ByteString cursor = page.getCursor();
+  private Page<Link> linkPage(ListLinks listing, Answer.Links page) {
+    ByteString cursor = page.cursor();
     return new Page<>(
-        links,
+        page.links(),
         cursor.isEmpty() ? null : () -> links(listing.toBuilder().setCursor(cursor).build()));
   }
 
   CompletableFuture<Page<String>> traverse(Traverse walk) {
     return ask.apply(Request.newBuilder().setTraverse(walk))
         .thenApply(
-            reply -> {
-              long cursor = reply.getIds().getCursor();
+            answer -> {
+              long cursor = answer.ids.getCursor();
               return new Page<>(
-                  reply.getIds().getIdsList(),
+                  answer.ids.getIdsList(),
                   cursor == 0 ? null : () -> traverse(walk.toBuilder().setCursor(cursor).build()));
             });
   }
@@ -107,12 +111,10 @@ final class Reads {
   CompletableFuture<Page<Entity>> scan(Scan scan) {
     return ask.apply(Request.newBuilder().setScan(scan))
         .thenApply(
-            reply -> {
-              ByteString cursor = reply.getEntities().getCursor();
+            answer -> {
+              ByteString cursor = answer.scanCursor;
               return new Page<>(
-                  reply.getEntities().getFoundList().stream()
-                      .map(found -> Entity.of(found.getEntity()))
-                      .toList(),
+                  answer.found.stream().flatMap(found -> entity(found).stream()).toList(),
                   cursor.isEmpty() ? null : () -> scan(scan.toBuilder().setCursor(cursor).build()));
             });
   }

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.api.IdHash;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Stretch;
 
 /** What a client remembers about one branch, whichever {@link Branch} object it is used through. */
@@ -48,7 +47,7 @@ final class Route {
 
   Route(int branch, String hint) {
     this.branch = branch;
-    this.hint = hint;
+    this.hint = hint.intern(); // Thousands of branches name the same few nodes.
   }
 
   /** The best node for a transaction that starts with this entity. Either may be empty. */
@@ -66,12 +65,12 @@ final class Route {
     return true;
   }
 
-  void learn(Reply reply) {
-    if (!reply.getBetterNode().isEmpty()) {
-      hint = reply.getBetterNode();
+  void learn(Answer answer) {
+    if (!answer.betterNode.isEmpty()) {
+      hint = answer.betterNode;
     }
-    if (reply.getStretchesCount() > 0) {
-      leaders = new Leaders(reply.getStretchesList());
+    if (!answer.stretches.isEmpty()) {
+      leaders = new Leaders(answer.stretches);
     }
   }
 

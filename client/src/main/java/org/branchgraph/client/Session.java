@@ -14,12 +14,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import org.branchgraph.api.Replies;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.api.TransactionsGrpc;
@@ -29,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * One stream to one node, which carries many transactions.
  *
  * <p>Any thread may {@link #send}; everything else happens on the connection's event loop. Requests
- * that gather while the loop is busy leave in one message, so batches grow with load and a lone
- * request waits for nothing.
+ * that gather during one round of the {@link Loop} leave in one message, so batches grow with load
+ * and a lone request waits for nothing.
  */
-final class Session extends ClientCall.Listener<Replies> {
+final class Session extends ClientCall.Listener<Answers> {
   private static final int CALLS_MAX = 200_000;
   private static final int BUSY_CALLS = 8;
   private static final int BACKLOG_CALLS_MIN = 1024;
@@ -47,8 +44,8 @@ final class Session extends ClientCall.Listener<Replies> {
   private static final int DEAD_TICKS = 600;
 
   private final Node node;
-  private final ScheduledExecutorService loop;
-  private final ClientCall<Requests, Replies> stream;
+  private final Loop loop;
+  private final ClientCall<Requests, Answers> stream;
   private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicInteger calls = new AtomicInteger();
@@ -66,11 +63,14 @@ final class Session extends ClientCall.Listener<Replies> {
   private long wroteAt;
   private long clusterNow;
   private long lastId;
+  private long flushedInRound = -1;
 
-  Session(Node node, ScheduledExecutorService loop) {
+  Session(Node node, Loop loop) {
     this.node = node;
     this.loop = loop;
-    this.stream = node.newCall(TransactionsGrpc.getSessionMethod());
+    var method = TransactionsGrpc.getSessionMethod();
+    this.stream =
+        node.newCall(method.toBuilder(method.getRequestMarshaller(), new AnswerDecoder()).build());
     onLoop(this::start);
   }
 
@@ -127,7 +127,7 @@ final class Session extends ClientCall.Listener<Replies> {
 
   private void onLoop(Runnable task) {
     try {
-      loop.execute(task);
+      loop.thread().execute(task);
     } catch (RejectedExecutionException e) {
       end = Nodes.closedError();
       failUnsent();
@@ -137,10 +137,15 @@ final class Session extends ClientCall.Listener<Replies> {
   private void start() {
     stream.start(this, node.headers());
     stream.request(Integer.MAX_VALUE);
-    ticker = loop.scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+    ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
   }
 
   private void flush() {
+    if (flushedInRound == loop.round()) {
+      loop.inNextRound(this::flush);
+      return;
+    }
+    flushedInRound = loop.round();
     flushDue.set(false);
     while (greeted && !isClosed() && !outbox.isEmpty() && stream.isReady()) {
       write(nextBatch());
@@ -161,6 +166,7 @@ final class Session extends ClientCall.Listener<Replies> {
         calls.decrementAndGet();
       } else {
         awaited.put(lastId, call);
+        loop.count(1);
       }
       call.sent = true;
       Request request = builder.build();
@@ -182,8 +188,8 @@ final class Session extends ClientCall.Listener<Replies> {
 
   // gRPC may call a listener from the thread that happens to drain its queue, hence the hops.
   @Override
-  public void onMessage(Replies replies) {
-    onLoop(() -> receive(replies));
+  public void onMessage(Answers answers) {
+    onLoop(() -> receive(answers));
   }
 
   @Override
@@ -194,24 +200,25 @@ final class Session extends ClientCall.Listener<Replies> {
             : BranchgraphException.of(node.address(), status, trailers));
   }
 
-  private void receive(Replies replies) {
+  private void receive(Answers answers) {
     heardAt = System.nanoTime();
     pinged = false;
     unansweredTicks = 0;
-    clusterNow = Math.max(clusterNow, replies.getNow());
-    draining |= replies.getDraining();
-    cutOff = replies.getCutOff();
+    clusterNow = Math.max(clusterNow, answers.now);
+    draining |= answers.draining;
+    cutOff = answers.cutOff;
     if (!greeted) {
       greeted = true;
       flush();
     }
     long shortestWait = Long.MAX_VALUE;
-    for (Reply reply : replies.getRepliesList()) {
-      Call call = awaited.remove(reply.getId());
+    for (Answer answer : answers.all) {
+      Call call = awaited.remove(answer.id);
       if (call != null) {
         shortestWait = Math.min(shortestWait, heardAt - call.madeAt);
         calls.decrementAndGet();
-        call.answered(reply);
+        loop.count(-1);
+        call.answered(answer);
       }
     }
     if (shortestWait != Long.MAX_VALUE) {
@@ -250,6 +257,7 @@ final class Session extends ClientCall.Listener<Replies> {
     Predicate<Call> take =
         call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
     awaited.values().removeIf(take);
+    loop.count(-abandoned.size());
     outbox.removeIf(take);
     calls.addAndGet(-abandoned.size());
     abandoned.forEach(call -> call.failed(new NodeLostException(node.address(), cause)));
@@ -266,6 +274,7 @@ final class Session extends ClientCall.Listener<Replies> {
     stream.cancel("the client left", null);
     List<Call> lost = List.copyOf(awaited.values());
     awaited.clear();
+    loop.count(-lost.size());
     lost.forEach(call -> call.failed(cause));
     failUnsent();
   }

@@ -10,8 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
-import org.branchgraph.api.Found;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Scan;
 import org.branchgraph.api.SetContent;
@@ -55,7 +53,7 @@ public final class Transaction implements AutoCloseable {
 
   public CompletableFuture<List<Optional<Entity>>> getManyAsync(List<String> ids, boolean content) {
     return reads
-        .get(checked(ids), content, false, false)
+        .get(checked(ids), content, false)
         .thenCompose(Page::all)
         .thenApply(found -> found.stream().map(Reads::entity).toList());
   }
@@ -68,7 +66,7 @@ public final class Transaction implements AutoCloseable {
   public CompletableFuture<List<Optional<LinkedEntity>>> getLinkedAsync(
       List<String> ids, boolean content) {
     return reads
-        .get(checked(ids), content, true, false)
+        .get(checked(ids), content, true)
         .thenCompose(Page::all)
         .thenCompose(reads::withAllLinks);
   }
@@ -79,29 +77,15 @@ public final class Transaction implements AutoCloseable {
    */
   public void forEach(List<String> ids, Consumer<Entity> entities, Consumer<Link> links) {
     List<String> wanted = checked(ids);
-    Page.lazily(() -> reads.get(wanted, true, true, false))
-        .filter(Found::hasEntity)
+    Page.lazily(() -> reads.get(wanted, true, true))
         .forEach(
             found -> {
-              entities.accept(Entity.of(found.getEntity()));
-              Page.lazily(() -> CompletableFuture.completedFuture(reads.linksOf(found)))
-                  .forEach(links);
-            });
-  }
-
-  /** Reads as {@link #getLinkedAsync} does and ends a transaction that has no edits. */
-  CompletableFuture<List<Optional<LinkedEntity>>> getLinkedOnce(List<String> ids, boolean content) {
-    return reads
-        .get(checked(ids), content, true, true)
-        .thenCompose(
-            page -> {
-              if (Reads.isWhole(page)) {
-                conversation.ended();
+              if (found.entity() != null) {
+                entities.accept(found.entity());
+                Page.lazily(() -> CompletableFuture.completedFuture(reads.linksOf(found)))
+                    .forEach(links);
               }
-              return page.all();
-            })
-        .thenCompose(reads::withAllLinks)
-        .whenComplete((found, error) -> rollback());
+            });
   }
 
   /** Outgoing links, fetched page by page as the stream is consumed. */
@@ -271,7 +255,7 @@ public final class Transaction implements AutoCloseable {
     return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);
   }
 
-  private synchronized CompletableFuture<Reply> ask(Request.Builder operation) {
+  private synchronized CompletableFuture<Answer> ask(Request.Builder operation) {
     if (!open) {
       return CompletableFuture.failedFuture(over());
     }

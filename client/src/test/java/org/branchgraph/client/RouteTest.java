@@ -3,9 +3,9 @@ package org.branchgraph.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.api.IdHash;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Stretch;
 import org.junit.jupiter.api.Test;
 
@@ -15,11 +15,12 @@ class RouteTest {
   @Test
   void sendsEachEntityToTheNodeOfItsStretch() {
     assertThat(route.nodeFor("a")).isEqualTo("home");
-    route.learn(
-        Reply.newBuilder()
-            .addStretches(Stretch.newBuilder().setNode("low"))
-            .addStretches(Stretch.newBuilder().setFrom(1 << 31).setNode("high"))
-            .build());
+    var answer = new Answer();
+    answer.stretches =
+        List.of(
+            Stretch.newBuilder().setNode("low").build(),
+            Stretch.newBuilder().setFrom(1 << 31).setNode("high").build());
+    route.learn(answer);
     for (int i = 0; i < 100; i++) {
       String id = "é" + i;
       assertThat(route.nodeFor(id)).isEqualTo(IdHash.of(id.getBytes(UTF_8)) < 0 ? "high" : "low");

@@ -1,0 +1,12 @@
+package org.branchgraph.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The API's {@code Replies}: one message from a node. */
+final class Answers {
+  final List<Answer> all = new ArrayList<>();
+  long now;
+  boolean draining;
+  boolean cutOff;
+}

@@ -1,0 +1,77 @@
+package org.branchgraph.client;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.SelectStrategy;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.util.IntSupplier;
+import java.nio.channels.spi.SelectorProvider;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * An I/O thread. In each round it reads from its connections and then writes to them.
+ *
+ * <p>A wake-up or a message costs both sides several times what a request does. So the more calls
+ * are under way, the longer a round lasts, and the more each message holds. With few, nothing
+ * waits.
+ */
+final class Loop {
+  private static final int UNHURRIED_FROM_CALLS = 64;
+  private static final long ROUND_PER_CALL = MICROSECONDS.toNanos(4);
+  private static final long ROUND_MAX = MICROSECONDS.toNanos(500);
+
+  private final EventLoop thread;
+  private final List<Runnable> forNextRound = new ArrayList<>();
+  private long round;
+  private long roundBegan = System.nanoTime();
+  private int calls;
+
+  Loop(ThreadFactory threads) {
+    var io = NioIoHandler.newFactory(SelectorProvider.provider(), () -> this::beginRound);
+    thread = new MultiThreadIoEventLoopGroup(1, threads, io).next();
+  }
+
+  EventLoop thread() {
+    return thread;
+  }
+
+  void close() {
+    // Not at once: a channel that is still looking up its node's address will need its loop.
+    thread.parent().shutdownGracefully(3, 10, TimeUnit.SECONDS);
+  }
+
+  // The rest is for the loop's own thread.
+
+  long round() {
+    return round;
+  }
+
+  void inNextRound(Runnable task) {
+    forNextRound.add(task);
+  }
+
+  /** Notes that more calls await their answers, or fewer. */
+  void count(int moreCalls) {
+    calls += moreCalls;
+  }
+
+  private int beginRound(IntSupplier selectNow, boolean hasTasks) throws Exception {
+    long length = Math.min(ROUND_MAX, (calls - UNHURRIED_FROM_CALLS) * ROUND_PER_CALL);
+    if (length > 0) {
+      LockSupport.parkNanos(roundBegan + length - System.nanoTime());
+      roundBegan = System.nanoTime();
+    }
+    round++;
+    boolean hasWork = hasTasks || !forNextRound.isEmpty();
+    forNextRound.forEach(thread::execute);
+    forNextRound.clear();
+    int ready = hasWork || length > 0 ? selectNow.get() : 0;
+    return hasWork || ready > 0 ? ready : SelectStrategy.SELECT;
+  }
+}
