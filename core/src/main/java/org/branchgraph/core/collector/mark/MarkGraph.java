@@ -32,6 +32,9 @@ final class MarkGraph {
   private final Long2IntOpenHashMap homes = new Long2IntOpenHashMap();
   private final BitSet marked = new BitSet();
 
+  /** Vertices that have links and are no home. */
+  private final BitSet away = new BitSet();
+
   /** Vertices whose links are yet to be followed. */
   private final IntArrayList stack = new IntArrayList();
 
@@ -56,7 +59,13 @@ final class MarkGraph {
   void add(LayerSummary scan) {
     int link = 0;
     for (int i = 0; i < scan.getEntitiesCount(); i++) {
-      vertices.add(scan.getLayer(), scan.getEntities(i), scan.getTraits(i));
+      int vertex = vertices.add(scan.getLayer(), scan.getEntities(i), scan.getTraits(i));
+      long key = Fingerprints.inLayer(scan.getLayer(), scan.getEntities(i));
+      boolean isHome =
+          vertices.has(vertex, Traits.CREATED) && homes.putIfAbsent(key, vertex) == NONE;
+      if (!isHome && scan.getDegrees(i) > 0) {
+        away.set(vertex);
+      }
       for (int end = link + scan.getDegrees(i); link < end; link++) {
         vertices.addTarget(scan.getTargets(link));
       }
@@ -80,18 +89,10 @@ final class MarkGraph {
   void index() {
     bequests.forEachInherited(
         (link, layer) -> {
-          vertices.add(layer, link.getSource(), 0);
+          away.set(vertices.add(layer, link.getSource(), 0));
           vertices.addTarget(link.getTarget());
         });
     bequests = new Bequests(lineage);
-    homes.ensureCapacity(vertices.count());
-    BitSet away = new BitSet();
-    for (int vertex = 0; vertex < vertices.count(); vertex++) {
-      long key = Fingerprints.inLayer(vertices.layer(vertex), vertices.fingerprint(vertex));
-      if (!vertices.has(vertex, Traits.CREATED) || homes.putIfAbsent(key, vertex) != NONE) {
-        away.set(vertex);
-      }
-    }
     away.stream().forEach(this::attach);
     long root = Fingerprints.of(Keys.ROOT);
     if (isMine(root)) {

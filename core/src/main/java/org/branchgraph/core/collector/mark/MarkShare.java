@@ -4,8 +4,6 @@ import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
-import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -29,9 +27,7 @@ import org.branchgraph.core.transaction.Gateway;
 
 /** One worker's part in one mark: it loads its share from the shards, then traces it. */
 final class MarkShare {
-  /** Hashes are scanned in slices, so that a few large shards can still use many cores. */
-  private static final int SLICES_MIN = 24;
-
+  private static final int SCANS_MIN = 36;
   private static final int SCANS_AT_ONCE = 12;
   private static final int VERTICES_PER_RESOLVE = 50_000;
   private static final int RESOLVES_AT_ONCE = 3;
@@ -44,6 +40,7 @@ final class MarkShare {
 
   private final Gateway gateway;
   private final Lane lane;
+  private final Pace pace;
   private final MarkPlan plan;
   private final int index;
   private final long bytesMax;
@@ -57,7 +54,8 @@ final class MarkShare {
   private boolean reachedMore;
   private boolean ended;
 
-  MarkShare(Gateway gateway, MarkPlan plan, long bytesMax) {
+  MarkShare(Gateway gateway, Pace pace, MarkPlan plan, long bytesMax) {
+    this.pace = pace;
     this.gateway = gateway;
     this.lane = gateway.lane();
     this.plan = plan;
@@ -110,7 +108,7 @@ final class MarkShare {
         () -> {
           requireRunning();
           MarkGraph mine = graph.await();
-          return slow ? lane.offload(() -> work.apply(mine)).await() : work.apply(mine);
+          return slow ? pace.run(lane, () -> work.apply(mine)) : work.apply(mine);
         });
   }
 
@@ -121,17 +119,10 @@ final class MarkShare {
   }
 
   private void loadAndTrace() {
-    int slices = plan.getWorkersCount() * Math.ceilDiv(SLICES_MIN, plan.getWorkersCount());
-    int mine = slices / plan.getWorkersCount();
-    List<ScanRequest> scans = new ArrayList<>();
-    for (Shard shard : catalog.shards()) {
-      IntStream.range(index * mine, (index + 1) * mine)
-          .filter(slice -> mayHold(shard, slice, slices))
-          .forEach(slice -> scans.add(request(shard, slice, slices)));
+    for (List<ScanRequest> left = catalog.shards().stream().map(this::request).toList();
+        !left.isEmpty(); ) {
+      left = load(left);
     }
-    // So that the scans under way at one time fall on different nodes.
-    Collections.shuffle(scans, lane.random());
-    Parallel.forEach(lane, scans, SCANS_AT_ONCE, this::load);
     withGraph(
         true,
         graph -> {
@@ -151,39 +142,45 @@ final class MarkShare {
         IntStream.iterate(0, at -> at < count, at -> at + VERTICES_PER_RESOLVE).boxed().toList(),
         RESOLVES_AT_ONCE,
         from ->
-            lane.offload(() -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE)))
-                .await());
+            pace.run(
+                lane, () -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE))));
   }
 
-  private static boolean mayHold(Shard shard, int slice, int slices) {
-    int layer = Keys.layerAt(shard.getFrom());
-    long start = Keys.firstPosition(layer);
-    return Keys.layerAt(shard.getTo() - 1) != layer
-        || (shard.getFrom() < start + Fingerprints.firstHash(slice + 1, slices)
-            && shard.getTo() > start + Fingerprints.firstHash(slice, slices));
+  private ScanRequest request(Shard shard) {
+    ScanRequest.Builder request =
+        ScanRequest.newBuilder()
+            .setTo(shard.getTo())
+            .setSlice(index)
+            .setSlices(plan.getWorkersCount())
+            .setOld(plan.getOld());
+    return ScanRanges.from(request.build(), shard.getFrom());
   }
 
-  private ScanRequest request(Shard shard, int slice, int slices) {
-    return ScanRequest.newBuilder()
-        .setFrom(ByteString.copyFrom(Longs.toByteArray(shard.getFrom())))
-        .setTo(shard.getTo())
-        .setSlice(slice)
-        .setSlices(slices)
-        .setOld(plan.getOld())
-        .build();
+  /** Returns what it left of the large layers that it met among small ones, to be cut in turn. */
+  private List<ScanRequest> load(List<ScanRequest> ranges) {
+    List<ScanRequest> scans = new ArrayList<>();
+    int parts = Math.ceilDiv(SCANS_MIN, ranges.size());
+    ranges.forEach(range -> scans.addAll(ScanRanges.cut(range, parts)));
+    // So that the scans under way at one time fall on different nodes.
+    Collections.shuffle(scans, lane.random());
+    List<ScanRequest> large = new ArrayList<>();
+    Parallel.forEach(lane, scans, SCANS_AT_ONCE, scan -> load(scan, large));
+    return large;
   }
 
   /** Goes by position, so that it follows a shard that splits or moves meanwhile. */
-  private void load(ScanRequest first) {
-    for (ScanRequest request = first; position(request) < request.getTo(); ) {
+  private void load(ScanRequest first, List<ScanRequest> large) {
+    for (ScanRequest request = first; ScanRanges.start(request) < request.getTo(); ) {
+      int layer = ScanRanges.firstLayer(request);
       ScanPage page = scan(request);
       add(page);
       request = request.toBuilder().setFrom(page.getResume()).build();
+      long nextLayer = Keys.firstPosition(layer + 1);
+      if (ScanRanges.firstLayer(request) == layer && !ScanRanges.isWithinLayer(first)) {
+        large.add(request.toBuilder().setTo(Math.min(nextLayer, first.getTo())).build());
+        request = ScanRanges.from(request, nextLayer);
+      }
     }
-  }
-
-  private static long position(ScanRequest request) {
-    return Walk.position(request.getFrom().toByteArray());
   }
 
   private ScanPage scan(ScanRequest request) {
@@ -193,7 +190,7 @@ final class MarkShare {
         deadline,
         map ->
             router.slowLeaderCall(
-                map.shardAt(position(request)).getId(), MarkCalls.SCAN, request, deadline));
+                map.shardAt(ScanRanges.start(request)).getId(), MarkCalls.SCAN, request, deadline));
   }
 
   private void add(ScanPage page) {

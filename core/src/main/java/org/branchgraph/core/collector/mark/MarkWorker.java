@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import java.util.function.LongSupplier;
+import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
@@ -15,11 +16,13 @@ public final class MarkWorker {
   static final long ABANDONED_MILLIS = 60_000;
 
   private final Gateway gateway;
+  private final Pace pace;
   private final LongSupplier bytesMax;
   private @Nullable MarkShare share;
   private Deadline abandoned;
 
-  public MarkWorker(Gateway gateway, LongSupplier bytesMax) {
+  public MarkWorker(Gateway gateway, Pace pace, LongSupplier bytesMax) {
+    this.pace = pace;
     this.gateway = gateway;
     this.bytesMax = bytesMax;
     abandoned = gateway.lane().deadline(0);
@@ -44,7 +47,7 @@ public final class MarkWorker {
   private Empty begin(MarkPlan plan) {
     endIf(true);
     abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
-    share = new MarkShare(gateway, plan, bytesMax.getAsLong());
+    share = new MarkShare(gateway, pace, plan, bytesMax.getAsLong());
     return Empty.getDefaultInstance();
   }
 

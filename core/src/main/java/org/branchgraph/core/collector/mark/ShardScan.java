@@ -15,7 +15,7 @@ import org.branchgraph.core.shard.StoredValues;
  * unless that is a tombstone, and passes over incoming links: each has its twin at the source.
  */
 final class ShardScan {
-  private static final int STEPS_PER_PAGE = 60_000;
+  private static final int STEPS_PER_PAGE = 30_000;
 
   private final Walk walk;
   private final Lineage lineage;
@@ -80,10 +80,14 @@ final class ShardScan {
     do {
       readRecord();
     } while (walk.isInEntityOf(first) && (walk.steps() < 2 * STEPS_PER_PAGE || !isAtLink()));
-    summary.addEntities(entity).addTraits(deleted ? traits & ~Traits.WRITTEN : traits);
-    summary.addDegrees(summary.getTargetsCount() - linksBefore);
     if (isYoung(newest)) {
       summary.addYoung(entity);
+    }
+    // What is young is a root, and so no suspect.
+    int kept = deleted || isYoung(newest) ? traits & ~Traits.WRITTEN : traits;
+    int degree = summary.getTargetsCount() - linksBefore;
+    if (kept != 0 || degree > 0) {
+      summary.addEntities(entity).addTraits(kept).addDegrees(degree);
     }
   }
 

@@ -86,6 +86,7 @@ final class Gleaning {
       flagged = first;
     }
     List<byte[]> lastTombstones = new ArrayList<>(0);
+    int foundBefore = found;
     walk.skipAbove(needs.from());
     for (long replacedAt = Long.MAX_VALUE; walk.isInRecordOf(first); walk.next()) {
       long stamp = walk.stamp();
@@ -98,7 +99,15 @@ final class Gleaning {
       }
       replacedAt = stamp;
     }
-    lastTombstones.reversed().forEach(key -> add(key, new byte[0], findsOfLayer().tombstones));
+    // An old one with nothing under it was kept for what it hides, and asking again is dear.
+    boolean kept =
+        found == foundBefore
+            && lastTombstones.size() == 1
+            && Keys.stamp(lastTombstones.getFirst()) <= needs.judged()
+            && !part.isCollectors();
+    if (!kept) {
+      lastTombstones.reversed().forEach(key -> add(key, new byte[0], findsOfLayer().tombstones));
+    }
   }
 
   /** Besides tombstones: news of a sweep, and pardons, that no open transaction can still want. */

@@ -2,6 +2,7 @@ package org.branchgraph.core.collector.prune;
 
 import java.util.List;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replica;
@@ -19,11 +20,19 @@ public final class Reclaimer {
   private static final int SHARD_PER_FREED = 4;
   private static final int REST_PER_WORK = 10;
 
+  /**
+   * About what commits write in ten minutes, for each one a second. A store that takes that much
+   * soon rewrites itself, and forcing it would only take the disk and the cores from the commits.
+   */
+  private static final long FREED_BYTES_PER_COMMIT_RATE = 600 * 100;
+
   private final Lane lane;
   private final Replicas replicas;
   private final Store store;
+  private final CommitRate commits;
 
-  public Reclaimer(Lane lane, Replicas replicas, Store store) {
+  public Reclaimer(Lane lane, Replicas replicas, Store store, CommitRate commits) {
+    this.commits = commits;
     this.lane = lane;
     this.replicas = replicas;
     this.store = store;
@@ -36,7 +45,8 @@ public final class Reclaimer {
   private void reclaimAll() {
     long began = lane.nanos();
     for (Replica replica : replicas.all()) {
-      if (replica.hasState() && replica.freedBytes() >= FREED_BYTES_MIN) {
+      long worthwhile = Math.max(FREED_BYTES_MIN, commits.lately() * FREED_BYTES_PER_COMMIT_RATE);
+      if (replica.hasState() && replica.freedBytes() >= worthwhile) {
         reclaim(replica);
       }
     }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.Pace;
@@ -19,12 +20,17 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Changes;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
@@ -32,13 +38,19 @@ import org.branchgraph.core.view.View;
 /**
  * One round of pruning on a shard's leader. A version stops being needed when the horizon passes
  * the one that replaced it, so the journal says where to look. Only after a hold was let go, or a
- * split, is the whole shard walked.
+ * split, or when so much has changed that it is the cheaper way, is the whole shard walked.
  */
 final class ShardPruning {
-  private static final int POSITIONS_PER_WINDOW = 250_000;
+  private static final int POSITIONS_PER_WINDOW = 100_000;
+  private static final long BYTES_SCANNED_PER_SEEK = 512;
+
+  /** The store's estimate of a small shard says little. */
+  private static final long SEEKS_MIN = 1000;
 
   /** Few, since every replica applies them on the lane that serves its commits. */
-  private static final int REMOVALS_PER_ENTRY = 500;
+  private static final int REMOVALS_PER_ENTRY = 250;
+
+  private static final int LAYERS_AT_ONCE = 16;
 
   private static final long CALL_MILLIS = 10_000;
 
@@ -51,6 +63,7 @@ final class ShardPruning {
   private final long term;
   private final long horizon;
   private boolean scannedAll;
+  private long judged;
 
   ShardPruning(Gateway gateway, Replica replica, Store store, Pace pace, Holds holds) {
     this.gateway = gateway;
@@ -81,8 +94,9 @@ final class ShardPruning {
             || before.getHolds() != holds.digest(shard, before.getPruned());
     scannedAll = scanDue && mayScanAll;
     if (scannedAll) {
-      prune(new long[] {shard.getFrom()}, shard.getTo() - shard.getFrom());
+      pruneAll();
     } else {
+      judged = before.getPruned();
       pruneChanged(before.getPruned());
     }
     log(
@@ -96,9 +110,22 @@ final class ShardPruning {
                     .setJournal(Math.min(horizon, Horizons.journalHorizon(holds.catalog())))));
   }
 
+  private void pruneAll() {
+    prune(new long[] {shard.getFrom()}, shard.getTo() - shard.getFrom());
+  }
+
+  /** However far behind it falls, a round costs no more than one scan. */
   private void pruneChanged(long since) {
+    KeyRange all = KeyRange.ofPositions(Column.GRAPH, shard.getFrom(), shard.getTo());
+    long seeksPerScan =
+        gateway.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
     for (long after = since; after < horizon; ) {
       Changes changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
+      double windows = (double) (horizon - after) / (changes.until() - after);
+      if (windows * changes.positions().length > Math.max(SEEKS_MIN, seeksPerScan)) {
+        pruneAll();
+        return;
+      }
       prune(
           Arrays.stream(changes.positions())
               .filter(position -> position >= shard.getFrom() && position < shard.getTo())
@@ -112,10 +139,19 @@ final class ShardPruning {
   private void prune(long[] starts, long width) {
     for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
       Stop from = stop;
-      Gleaning gleaning = new Gleaning(layer -> holds.needs(layer, horizon));
+      Gleaning gleaning = new Gleaning(this::needs);
       stop = pace.run(gateway.lane(), () -> glean(gleaning, starts, width, from));
-      gleaning.finds().forEach(this::remove);
+      remove(gleaning.finds());
     }
+  }
+
+  private Needs needs(int layer) {
+    Needs needs = holds.needs(layer, horizon);
+    Branch branch = holds.catalog().branch(layer);
+    // A mirror's stamps are another cluster's.
+    return branch != null && branch.getParent() != 0 && !branch.getMirror()
+        ? needs.judgedUpTo(judged)
+        : needs;
   }
 
   /** Where a page ended: at which start, and at which key if it was under way there. */
@@ -139,29 +175,53 @@ final class ShardPruning {
     }
   }
 
-  private void remove(int layer, Gleaning.Finds finds) {
-    List<Version> removals = new ArrayList<>(finds.replaced);
-    Set<ByteString> inherited = inherited(layer, finds.tombstones);
-    finds.tombstones.stream()
-        .filter(each -> !inherited.contains(each.getKey()))
-        .forEach(removals::add);
+  /** Small layers share an entry. One layer's rewrites never do, so they are applied in order. */
+  private void remove(SortedMap<Integer, Gleaning.Finds> finds) {
+    List<Rewrite> rewrites = new ArrayList<>();
+    Parallel.map(
+            gateway.lane(),
+            List.copyOf(finds.entrySet()),
+            LAYERS_AT_ONCE,
+            each -> rewrites(each.getKey(), each.getValue()))
+        .forEach(rewrites::addAll);
     long version = holds.catalog().version();
     Horizon logged = replica.horizon();
-    if (!removals.isEmpty()
+    if (!rewrites.isEmpty()
         && (logged.getReads() < horizon || logged.getCatalogVersion() < version)) {
       log(
           Upkeep.newBuilder()
               .setHorizon(Horizon.newBuilder().setReads(horizon).setCatalogVersion(version)));
     }
-    for (List<Version> some : Lists.partition(removals, REMOVALS_PER_ENTRY)) {
-      Rewrite.Builder rewrite =
-          Rewrite.newBuilder()
-              .setLayer(layer)
-              .setEpoch(Long.MAX_VALUE)
-              .addAllRemovals(some)
-              .setFreedBytes(finds.bytes * some.size() / finds.count());
-      log(Upkeep.newBuilder().setRewrite(rewrite));
+    List<Promise<ReplicaStatus>> entry = new ArrayList<>();
+    int removals = 0;
+    for (Rewrite rewrite : rewrites) {
+      if (removals + rewrite.getRemovalsCount() > REMOVALS_PER_ENTRY) {
+        Promise.awaitAll(entry);
+        entry.clear();
+        removals = 0;
+      }
+      entry.add(send(Upkeep.newBuilder().setRewrite(rewrite)));
+      removals += rewrite.getRemovalsCount();
     }
+    Promise.awaitAll(entry);
+  }
+
+  /** All but the last are full. */
+  private List<Rewrite> rewrites(int layer, Gleaning.Finds finds) {
+    List<Version> removals = new ArrayList<>(finds.replaced);
+    Set<ByteString> inherited = inherited(layer, finds.tombstones);
+    finds.tombstones.stream()
+        .filter(each -> !inherited.contains(each.getKey()))
+        .forEach(removals::add);
+    return Lists.transform(
+        Lists.partition(removals, REMOVALS_PER_ENTRY),
+        some ->
+            Rewrite.newBuilder()
+                .setLayer(layer)
+                .setEpoch(Long.MAX_VALUE)
+                .addAllRemovals(some)
+                .setFreedBytes(finds.bytes * some.size() / finds.count())
+                .build());
   }
 
   /** The keys under which the layer inherits a record, which its tombstones must go on hiding. */
@@ -182,18 +242,21 @@ final class ShardPruning {
     return keys;
   }
 
-  /** Only in the term that the round began in: a follower's store may be half restored. */
   private void log(Upkeep.Builder upkeep) {
+    send(upkeep).await();
+  }
+
+  /** Only in the term that the round began in: a follower's store may be half restored. */
+  private Promise<ReplicaStatus> send(Upkeep.Builder upkeep) {
     if (term == 0 || replica.status(0).getTerm() != term) {
       throw WRONG_REPLICA.because("the leader of shard " + shard.getId() + " has changed");
     }
     Rpc rpc = gateway.rpc();
-    rpc.call(
-            rpc.self(),
-            shard.getId(),
-            ShardCalls.UPKEEP,
-            upkeep.build(),
-            rpc.lane().deadline(CALL_MILLIS))
-        .await();
+    return rpc.call(
+        rpc.self(),
+        shard.getId(),
+        ShardCalls.UPKEEP,
+        upkeep.build(),
+        rpc.lane().deadline(CALL_MILLIS));
   }
 }
