@@ -24,7 +24,7 @@ import org.branchgraph.client.Entity;
  * <p>The first numbers are the hubs. Cross links never lead down the stem, so they leave the graph
  * as deep as its tree.
  */
-final class Basin {
+public final class Basin {
   static final int ROOT = -1;
   static final String ENTITY_TYPE = "Reach";
   static final String TREE_LINK = "feeds";
@@ -63,7 +63,7 @@ final class Basin {
             .toArray(String[]::new);
   }
 
-  static String id(int entity) {
+  public static String id(int entity) {
     return entity == ROOT ? "root" : "r" + entity;
   }
 

@@ -12,16 +12,16 @@ import java.util.concurrent.Callable;
 import org.branchgraph.bench.Scratch;
 import org.branchgraph.bench.Tools;
 import org.branchgraph.bench.probe.Probe;
+import org.branchgraph.bench.probe.Setting;
 import org.branchgraph.client.Database;
 import org.branchgraph.local.ClusterSpec;
-import org.branchgraph.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "probe", description = "Time single features on a fresh local cluster.")
+@Command(name = "probe", description = "Time single features on fresh local clusters.")
 final class ProbeCommand implements Callable<Integer> {
   @Mixin private Output output;
 
@@ -33,6 +33,15 @@ final class ProbeCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "How long to time each figure. Default: 3s.")
   private Duration period = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--scale",
+      paramLabel = "SHARE",
+      description = "Shrink or grow the graphs of pass and sync. Default: 1.")
+  private double scale = 1;
+
+  @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For the nodes. Repeats.")
+  private List<String> jvmOptions = new ArrayList<>();
 
   @Option(
       names = "--port",
@@ -49,23 +58,30 @@ final class ProbeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Map<String, Double> figures = new LinkedHashMap<>();
-    try (var scratch = new Scratch(port)) {
-      LocalCluster cluster =
-          scratch.start(List.of(ClusterSpec.defaults().withCores(serverCores))).getFirst();
-      if (clientCores != null) {
-        Tools.pinThisProcess(clientCores);
-      }
-      try (Database database = cluster.connect()) {
-        for (Probe probe : probes.isEmpty() ? EnumSet.allOf(Probe.class) : EnumSet.copyOf(probes)) {
-          output.progress("Probing " + probe.name().toLowerCase(Locale.ROOT));
-          figures.putAll(probe.run(database, period));
-        }
-      }
+    for (Probe probe : probes.isEmpty() ? EnumSet.allOf(Probe.class) : EnumSet.copyOf(probes)) {
+      output.progress("Probing " + probe.name().toLowerCase(Locale.ROOT));
+      figures.putAll(run(probe));
     }
     var text = new StringBuilder();
     figures.forEach(
-        (name, value) -> text.append(String.format(Locale.ROOT, "%-28s %.2f%n", name, value)));
+        (name, value) -> text.append(String.format(Locale.ROOT, "%-32s %.2f%n", name, value)));
     output.result(figures, text.toString());
     return 0;
+  }
+
+  private Map<String, Double> run(Probe probe) throws IOException {
+    ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores).withJvmOptions(jvmOptions);
+    List<Database> databases = new ArrayList<>();
+    try (var scratch = new Scratch(port)) {
+      try {
+        scratch.start(probe.clusters(spec)).forEach(cluster -> databases.add(cluster.connect()));
+        if (clientCores != null) {
+          Tools.pinThisProcess(clientCores);
+        }
+        return probe.run(new Setting(databases, period, scale));
+      } finally {
+        databases.forEach(Database::close);
+      }
+    }
   }
 }

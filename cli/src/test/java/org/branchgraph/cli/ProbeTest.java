@@ -13,4 +13,11 @@ class ProbeTest {
     assertThat(figures.get("64_clients_per_second").asDouble()).isPositive();
     assertThat(figures.has("fork_p99_ms")).isFalse();
   }
+
+  @Test
+  void onlyTheChangedRecordsOfEachSyncTravel() {
+    JsonNode figures = Cli.json("probe", "sync", "--scale", "0.005");
+
+    assertThat(figures.get("sync_changed_forks_per_second").asDouble()).isPositive();
+  }
 }

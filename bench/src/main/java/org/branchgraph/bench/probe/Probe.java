@@ -1,27 +1,37 @@
 package org.branchgraph.bench.probe;
 
-import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import org.branchgraph.client.Database;
+import java.util.function.Function;
+import org.branchgraph.local.ClusterSpec;
 
-/** The probes. Each works on a fork of its own, checks its answers, and returns named figures. */
+/** The probes. Each works on fresh clusters, checks its answers, and returns named figures. */
 public enum Probe {
-  COUNTER(CounterProbe::run),
-  FORKS(ForkProbe::run),
-  DEPTH(ReadProbes::depth),
-  VERSIONS(ReadProbes::versions),
-  SHAPES(ReadProbes::shapes);
+  COUNTER(setting -> CounterProbe.run(setting.database(), setting.period())),
+  FORKS(setting -> ForkProbe.run(setting.database(), setting.period())),
+  DEPTH(setting -> ReadProbes.depth(setting.database(), setting.period())),
+  VERSIONS(setting -> ReadProbes.versions(setting.database(), setting.period())),
+  SHAPES(setting -> ReadProbes.shapes(setting.database(), setting.period())),
+  PASS(PassProbe::run),
+  SYNC(SyncProbe::run);
 
-  @SuppressWarnings("ImmutableEnumChecker") // References to static methods.
-  private final BiFunction<Database, Duration, Map<String, Double>> body;
+  @SuppressWarnings("ImmutableEnumChecker") // They hold no state.
+  private final Function<Setting, Map<String, Double>> body;
 
-  Probe(BiFunction<Database, Duration, Map<String, Double>> body) {
+  Probe(Function<Setting, Map<String, Double>> body) {
     this.body = body;
   }
 
-  /** Spends the period on each figure, after as long again to warm up. */
-  public Map<String, Double> run(Database database, Duration period) {
-    return body.apply(database, period);
+  /** The clusters that it needs, each a variant of the given one. */
+  public List<ClusterSpec> clusters(ClusterSpec spec) {
+    return switch (this) {
+      case PASS -> List.of(spec.withRetention(PassProbe.RETENTION.toSeconds() + "s"));
+      case SYNC -> List.of(spec, spec);
+      default -> List.of(spec);
+    };
+  }
+
+  public Map<String, Double> run(Setting setting) {
+    return body.apply(setting);
   }
 }
