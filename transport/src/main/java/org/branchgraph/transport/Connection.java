@@ -24,6 +24,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
   private final Function<Traffic, Links> links;
   private final Outbox outbox = new Outbox(QUEUED_BYTES_MAX);
   private final long bornNanos = System.nanoTime();
+  private volatile long offeredNanos = bornNanos;
   private volatile @Nullable Channel channel;
 
   /** Who is at the other end. An accepted connection learns it from its first frame. */
@@ -31,11 +32,25 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
 
   Connection(Function<Traffic, Links> links, @Nullable Hello peer) {
     this.links = links;
-    this.peer = peer;
+    if (peer != null) {
+      meet(peer);
+    }
   }
 
-  boolean offer(byte[] frame) {
-    return outbox.offer(frame);
+  private Hello meet(Hello hello) {
+    peer = hello;
+    if (hello.traffic().isUrgent()) {
+      outbox.expectHurry();
+    }
+    return hello;
+  }
+
+  /** A frame that follows a pause is written at once. In a burst, the loop gathers them. */
+  boolean offer(byte[] frame, Traffic traffic) {
+    long now = System.nanoTime();
+    boolean afterPause = now - offeredNanos >= traffic.burstNanos();
+    offeredNanos = now;
+    return afterPause ? outbox.hurry(frame) : outbox.offer(frame);
   }
 
   long ageMillis() {
@@ -67,8 +82,8 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     if (peer != null) {
       links.apply(peer.traffic()).received(peer.node(), this, frame);
     } else if (context.channel().isActive()) {
-      peer = Hello.parse(frame);
-      links.apply(peer.traffic()).accepted(peer.node(), this);
+      Hello hello = meet(Hello.parse(frame));
+      links.apply(hello.traffic()).accepted(hello.node(), this);
     }
   }
 

@@ -48,7 +48,7 @@ final class Links implements Network {
         connection = connections.computeIfAbsent(node, this::dial);
       }
       // The listener may hold locks while it sends, so it hears of a loss from another thread.
-      if (!connection.offer(frame) && overflowing.add(node)) {
+      if (!connection.offer(frame, traffic) && overflowing.add(node)) {
         transport.loop().execute(() -> overflowed(node));
       }
     } catch (RejectedExecutionException closed) {
@@ -58,7 +58,7 @@ final class Links implements Network {
 
   private Connection dial(String node) {
     Connection connection = new Connection(transport::links, new Hello(traffic, node));
-    connection.offer(new Hello(traffic, self()).toFrame());
+    connection.offer(new Hello(traffic, self()).toFrame(), traffic);
     long pauseMillis = failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0;
     transport.dial(node, connection, pauseMillis, () -> closed(node, connection));
     return connection;

@@ -18,7 +18,13 @@ final class Outbox {
   private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainDue = new AtomicBoolean();
+
+  /** Queued here or in the channel. */
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+
   private volatile @Nullable Channel channel;
+  private volatile @Nullable Shortcut shortcut;
+  private boolean shortcutWanted;
   private int headBytesWritten = -1;
 
   /**
@@ -38,13 +44,22 @@ final class Outbox {
     if (frame.length > largestFrameBytes.get()) {
       largestFrameBytes.accumulateAndGet(frame.length, Math::max);
     }
+    unwrittenBytes.addAndGet(Integer.BYTES + frame.length);
     queuedBytes.addAndGet(Integer.BYTES + frame.length);
     frames.add(frame);
-    Channel open = channel;
-    if (open != null && drainDue.compareAndSet(false, true)) {
-      open.eventLoop().execute(this::drain);
-    }
+    drainSoon();
     return true;
+  }
+
+  /** As {@link #offer}, but writes the frame on this thread if it can. */
+  boolean hurry(byte[] frame) {
+    Shortcut open = shortcut;
+    return (open != null && open.send(frame)) || offer(frame);
+  }
+
+  /** Makes {@link #hurry} work from the next write on. Call it before that, or on the loop. */
+  void expectHurry() {
+    shortcutWanted = true;
   }
 
   /** Starts writing. Call it, like {@link #drain}, on the channel's loop. */
@@ -56,17 +71,41 @@ final class Outbox {
   void drain() {
     drainDue.set(false);
     Channel open = channel;
-    if (open == null || frames.isEmpty()) {
+    boolean idle = frames.isEmpty();
+    if (shortcut != null) {
+      shortcut.giveWay();
+    }
+    if (open == null || idle) {
       return;
     }
     while (open.isWritable() && !frames.isEmpty()) {
       int size = (int) Math.min(queuedBytes.get(), WRITE_BYTES_MAX);
       ByteBuf out = open.alloc().directBuffer(size, size);
       fill(out);
-      queuedBytes.addAndGet(-out.readableBytes());
-      open.write(out, open.voidPromise());
+      int bytes = out.readableBytes();
+      queuedBytes.addAndGet(-bytes);
+      open.write(out).addListener(write -> written(open, bytes, write.isSuccess()));
     }
     open.flush();
+  }
+
+  private void drainSoon() {
+    Channel open = channel;
+    if (open != null && drainDue.compareAndSet(false, true)) {
+      open.eventLoop().execute(this::drain);
+    }
+  }
+
+  private void written(Channel open, int bytes, boolean success) {
+    if (!success) {
+      open.close();
+      return;
+    }
+    unwrittenBytes.addAndGet(-bytes);
+    if (shortcutWanted) {
+      shortcutWanted = false;
+      shortcut = Shortcut.open(open, unwrittenBytes, this::drainSoon);
+    }
   }
 
   private void fill(ByteBuf out) {

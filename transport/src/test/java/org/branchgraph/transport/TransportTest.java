@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -18,7 +20,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.branchgraph.core.net.Network;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +88,42 @@ class TransportTest {
     b.send(b.lastSender, (byte) 7);
     assertThat(a.frames.take()).containsExactly(7);
     assertThat(a.losses).isEmpty();
+  }
+
+  @Test
+  void framesWrittenByTheirSendersKeepTheirOrderThoughTheSocketFills() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    b.transport.network(Traffic.LOG).listen(b);
+    Network log = a.transport.network(Traffic.LOG);
+    log.send(b.address(), new byte[0]);
+    b.frames.take();
+    int senders = 3;
+    int each = 500;
+    for (int round = 0; round < 6; round++) {
+      // The receiver reads nothing meanwhile.
+      CountDownLatch sent = new CountDownLatch(1);
+      b.transport.loop().execute(() -> Uninterruptibles.awaitUninterruptibly(sent));
+      // Alone, a sender fills the socket by itself. Several also meet each other and the loop.
+      IntStream all = IntStream.range(0, senders);
+      (round % 2 == 0 ? all : all.parallel())
+          .forEach(
+              sender -> {
+                for (int i = 0; i < each; i++) {
+                  ByteBuffer frame = ByteBuffer.allocate(8 + 32 * i).putInt(sender).putInt(i);
+                  log.send(b.address(), frame.array());
+                }
+              });
+      sent.countDown();
+      int[] next = new int[senders];
+      for (int i = 0; i < senders * each; i++) {
+        ByteBuffer frame = ByteBuffer.wrap(b.frames.take());
+        int expected = next[frame.getInt()]++;
+        assertThat(frame.getInt()).isEqualTo(expected);
+        assertThat(frame.remaining()).isEqualTo(32 * expected);
+      }
+    }
+    assertThat(b.losses).isEmpty();
   }
 
   @Test
