@@ -2,30 +2,38 @@ package org.branchgraph.raft;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.branchgraph.core.log.Member;
-import org.branchgraph.transport.Traffic;
 
-/**
- * A leader's view of its followers, from the messages that pass. Thread-safe. It also tells them of
- * commits, which the library would leave until the next append or heartbeat.
- */
+/** A leader's view of its followers, from the messages that pass. Thread-safe. */
 final class Followers {
   private static final long MOMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Fields that race only cost a spare notice, or a moment's wrong opinion. */
+  /** Fields that race only cost a moment's wrong opinion. */
   private static final class Follower {
-    volatile long sentIndex;
-    volatile long toldIndex;
+    final Feed feed;
     volatile long matchIndex;
+    volatile long matchedNanos;
     volatile long answeredNanos = System.nanoTime() - MOMENT_NANOS;
+
+    Follower(Feed feed) {
+      this.feed = feed;
+    }
+
+    boolean isAheadOf(Follower other) {
+      return matchIndex == other.matchIndex
+          ? matchedNanos - other.matchedNanos < 0
+          : matchIndex > other.matchIndex;
+    }
   }
 
   private final GroupMember member;
-  private final Runnable noticesDue;
+  private final Runnable flushDue;
   private final Map<Member, Follower> followers = new ConcurrentHashMap<>();
   private volatile LogId committed = new LogId();
   private volatile long expectedIndex;
@@ -33,45 +41,46 @@ final class Followers {
   private long expectedNanos = System.nanoTime();
 
   /**
-   * @param noticesDue arranges for {@link #sendNotices} to be called soon
+   * @param flushDue arranges for {@link #flush} to be called soon
    */
-  Followers(GroupMember member, Runnable noticesDue) {
+  Followers(GroupMember member, Runnable flushDue) {
     this.member = member;
-    this.noticesDue = noticesDue;
+    this.flushDue = flushDue;
   }
 
   void startTerm() {
     followers.keySet().retainAll(member.others());
   }
 
-  void sent(Member peer, AppendEntriesRequest request) {
+  void send(Member peer, AppendEntriesRequest request, long millis, Consumer<Message> done) {
     Follower follower = follower(peer);
-    follower.sentIndex = lastIndexOf(request);
-    follower.toldIndex = Math.min(request.getCommittedIndex(), lastIndexOf(request));
+    if (follower.feed.offer(request, millis, done, isSpare(peer, follower))) {
+      flushDue.run();
+    }
   }
 
   void accepted(Member peer, long matchIndex) {
     Follower follower = follower(peer);
-    follower.matchIndex = matchIndex;
     follower.answeredNanos = System.nanoTime();
+    if (matchIndex != follower.matchIndex) {
+      follower.matchedNanos = follower.answeredNanos;
+      follower.matchIndex = matchIndex;
+    }
   }
 
   /** An entry of this leader's own term has been committed. */
   void committed(LogId entry) {
     committed = entry;
-    noticesDue.run();
+    flushDue.run();
   }
 
-  void sendNotices() {
-    LogId entry = committed;
-    followers.forEach(
-        (peer, follower) -> {
-          if (follower.toldIndex < entry.getIndex() && follower.sentIndex >= entry.getIndex()) {
-            follower.toldIndex = entry.getIndex();
-            Post.Route route = new Post.Route(peer, Traffic.LOG);
-            member.post().tell(member, route, Envelope.Kind.COMMITTED, notice(entry));
-          }
-        });
+  /** Sends what was held back, and tells of commits, which the library leaves to a heartbeat. */
+  void flush() {
+    for (Follower follower : followers.values()) {
+      if (follower.feed.flush(committed)) {
+        flushDue.run();
+      }
+    }
   }
 
   void tick() {
@@ -92,24 +101,19 @@ final class Followers {
         .toList();
   }
 
-  static long lastIndexOf(AppendEntriesRequest request) {
-    return request.getPrevLogIndex() + request.getEntriesCount();
+  /** A voter is spare while a quorum is ahead of it. So one that stalls is soon overtaken. */
+  private boolean isSpare(Member peer, Follower follower) {
+    List<Member> voters = member.others();
+    int ahead = 0;
+    for (Member voter : voters) {
+      if (follower(voter).isAheadOf(follower)) {
+        ahead++;
+      }
+    }
+    return ahead >= (voters.size() + 1) / 2 && voters.contains(peer);
   }
 
   private Follower follower(Member peer) {
-    return followers.computeIfAbsent(peer, unused -> new Follower());
-  }
-
-  /** A heartbeat that the library could have sent itself. */
-  private AppendEntriesRequest notice(LogId entry) {
-    return AppendEntriesRequest.newBuilder()
-        .setGroupId("")
-        .setServerId(member.node().getServerId().toString())
-        .setPeerId("")
-        .setTerm(entry.getTerm())
-        .setPrevLogTerm(entry.getTerm())
-        .setPrevLogIndex(entry.getIndex())
-        .setCommittedIndex(entry.getIndex())
-        .build();
+    return followers.computeIfAbsent(peer, unused -> new Follower(new Feed(member, peer)));
   }
 }

@@ -37,7 +37,7 @@ final class GroupMember {
       EntryLog entries,
       Lane lane,
       StateMachine stateMachine,
-      Runnable noticesDue) {
+      Runnable flushDue) {
     this.host = host;
     this.post = post;
     this.self = self;
@@ -47,7 +47,7 @@ final class GroupMember {
     votes = new Votes(entries.ledger(), host);
     proposals = new Proposals(node(), lane, entries, host.alarm());
     applier = new Applier(this, stateMachine.appliedIndex());
-    followers = new Followers(this, noticesDue);
+    followers = new Followers(this, flushDue);
     refreshMembers();
   }
 

@@ -33,8 +33,8 @@ final class Library {
   static final int ELECTION_TIMEOUT_MILLIS = 1000;
   static final int BEAT_MILLIS = ELECTION_TIMEOUT_MILLIS / 4;
   static final int RING_SLOTS = 256;
+  static final int APPENDS_IN_FLIGHT_MAX = 32;
   private static final int PATIENT_LEASE_MILLIS = 3 * ELECTION_TIMEOUT_MILLIS;
-  private static final int APPENDS_IN_FLIGHT_MAX = 16;
   private static final int CATCH_UP_MARGIN_ENTRIES = 64;
   private static final int HOUR_MILLIS = 3_600_000;
 
@@ -156,8 +156,16 @@ final class Library {
     }
   }
 
-  /** Runs the library's odd jobs, above all sending new entries, where the sockets are. */
+  /**
+   * Runs the library's odd jobs on the sockets' thread, but lets the thread that takes in proposals
+   * send them itself. It then holds only the member's lock, which the library too takes first.
+   */
   private static final class Pool extends ThreadPoolExecutor {
+    private static final String INTAKE_THREAD = "JRaft-NodeImpl-Disruptor-";
+
+    /** Confined to that thread. A job that another job starts is under more locks. */
+    private boolean inJob;
+
     volatile Executor target = Runnable::run;
 
     Pool() {
@@ -166,7 +174,16 @@ final class Library {
 
     @Override
     public void execute(Runnable task) {
-      target.execute(task);
+      if (!Thread.currentThread().getName().startsWith(INTAKE_THREAD) || inJob) {
+        target.execute(task);
+        return;
+      }
+      inJob = true;
+      try {
+        task.run();
+      } finally {
+        inJob = false;
+      }
     }
   }
 

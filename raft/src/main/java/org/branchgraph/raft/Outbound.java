@@ -16,6 +16,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Invariants;
@@ -28,6 +30,7 @@ final class Outbound implements RpcClient {
   /** A vote waits for two disks, which may be slow. */
   private static final long VOTE_TIMEOUT_MILLIS = 8000;
 
+  private final Map<String, Member> peers = new ConcurrentHashMap<>();
   private @Nullable GroupMember member;
 
   @Override
@@ -77,24 +80,22 @@ final class Outbound implements RpcClient {
   }
 
   private void append(AppendEntriesRequest request, long millis, Consumer<Message> done) {
-    boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
-    Post.Route route = route(request.getPeerId(), heartbeat ? Traffic.PULSE : Traffic.LOG);
+    Member peer = peer(request.getPeerId());
     Followers followers = member().followers();
-    long lastIndex = Followers.lastIndexOf(request);
-    call(
-        route,
-        Kind.APPEND,
-        request,
-        AppendEntriesResponse.getDefaultInstance(),
-        millis,
+    long lastIndex = Feed.lastIndexOf(request);
+    Consumer<Message> noted =
         reply -> {
           if (reply instanceof AppendEntriesResponse response && response.getSuccess()) {
-            followers.accepted(route.peer(), lastIndex);
+            followers.accepted(peer, lastIndex);
           }
           done.accept(reply);
-        });
-    if (!heartbeat) {
-      followers.sent(route.peer(), request);
+        };
+    boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
+    if (heartbeat) {
+      Post.Route route = new Post.Route(peer, Traffic.PULSE);
+      call(route, Kind.APPEND, request, AppendEntriesResponse.getDefaultInstance(), millis, noted);
+    } else {
+      followers.send(peer, request, millis, noted);
     }
   }
 
@@ -108,9 +109,12 @@ final class Outbound implements RpcClient {
     member().post().call(member(), route, kind, request, reply.getParserForType(), millis, done);
   }
 
-  private static Post.Route route(String peerId, Traffic traffic) {
-    Member peer = PeerIds.member(PeerIds.parse(peerId));
-    return new Post.Route(peer, traffic);
+  private Post.Route route(String peerId, Traffic traffic) {
+    return new Post.Route(peer(peerId), traffic);
+  }
+
+  private Member peer(String peerId) {
+    return peers.computeIfAbsent(peerId, name -> PeerIds.member(PeerIds.parse(name)));
   }
 
   private GroupMember member() {

@@ -30,8 +30,8 @@ import org.branchgraph.transport.Transport;
  * lanes, the transport and the store.
  */
 public final class RaftReplication implements Replication, Closeable {
-  /** Under load the next append tells a follower of a commit within this time, for nothing. */
-  private static final long NOTICE_DELAY_MILLIS = 4;
+  /** How long followers wait for news of a commit, and spare ones for entries. */
+  private static final long FLUSH_DELAY_MILLIS = 4;
 
   private static final long WORKER_IDLE_SECONDS = 10;
 
@@ -50,7 +50,7 @@ public final class RaftReplication implements Replication, Closeable {
 
   private final Map<Integer, EntryLog> logs = new ConcurrentHashMap<>();
   private final Map<Integer, GroupMember> members = new ConcurrentHashMap<>();
-  private final AtomicBoolean noticesDue = new AtomicBoolean();
+  private final AtomicBoolean flushDue = new AtomicBoolean();
   private final ExecutorService workers;
   private final Host host;
   private final Post post;
@@ -115,8 +115,7 @@ public final class RaftReplication implements Replication, Closeable {
     Invariants.check(!members.containsKey(group), "one member of a group on a node");
     EntryLog entries = log(group);
     Opening opening = closed ? Opening.BARRED : Opening.of(entries, self, machine, host.alarm());
-    GroupMember member =
-        new GroupMember(host, post, self, entries, lane, machine, this::noticeSoon);
+    GroupMember member = new GroupMember(host, post, self, entries, lane, machine, this::flushSoon);
     if (opening == Opening.BARRED) {
       return new RaftLog(member, lane, () -> {});
     }
@@ -162,13 +161,13 @@ public final class RaftReplication implements Replication, Closeable {
     members.remove(member.group());
   }
 
-  private void noticeSoon() {
-    if (!noticesDue.get() && noticesDue.compareAndSet(false, true)) {
+  private void flushSoon() {
+    if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
       later(
-          NOTICE_DELAY_MILLIS,
+          FLUSH_DELAY_MILLIS,
           () -> {
-            noticesDue.set(false);
-            members.values().forEach(member -> member.followers().sendNotices());
+            flushDue.set(false);
+            members.values().forEach(member -> member.followers().flush());
           });
     }
   }

@@ -32,7 +32,11 @@ public final class Wal implements Closeable {
 
   private final Segments segments;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition written = lock.newCondition();
+
+  /** Callers wait with their own batch, so that a sync wakes only those that it concerns. */
+  private Condition openWritten = lock.newCondition();
+
+  private Condition closedWritten = lock.newCondition();
 
   /** Spares every writing thread the JDK's own direct buffer, which would stay as large as ever. */
   private final ByteBuffer staging = ByteBuffer.allocateDirect(STAGING_BYTES);
@@ -87,7 +91,7 @@ public final class Wal implements Closeable {
         if (failure != null) {
           throw new IOError(failure);
         } else if (idle == null) {
-          written.awaitUninterruptibly();
+          (position >= openPosition ? openWritten : closedWritten).awaitUninterruptibly();
         } else {
           writeOpenBatch(idle);
         }
@@ -159,6 +163,9 @@ public final class Wal implements Closeable {
     long end = start + batch.size();
     open = next;
     idle = null;
+    Condition written = openWritten;
+    openWritten = closedWritten;
+    closedWritten = written;
     openPosition =
         (int) end < FULL_BYTES ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
     IOException failed = null;
@@ -178,6 +185,11 @@ public final class Wal implements Closeable {
     batch.clear();
     idle = batch;
     written.signalAll();
+    if (failed == null) {
+      openWritten.signal();
+    } else {
+      openWritten.signalAll();
+    }
   }
 
   private void write(WriteBatch batch, long start) throws IOException {
