@@ -59,7 +59,7 @@ public final class Nemesis {
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
   private boolean wiping;
-
+  private boolean clockIsWild;
   private boolean stopped;
 
   private Nemesis(SimCluster cluster, Set<Fault> faults) {
@@ -121,8 +121,7 @@ public final class Nemesis {
       case DELAY -> forAWhile(this::delay, () -> network.setDelay(0, 0));
       case STALLS -> forAWhile(() -> stall(node, between(0.01, 0.2)), () -> stall(node, 0));
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
-      case CLOCK_JUMP ->
-          jumpClock(cluster.node(Math.floorMod(world.seed(), cluster.spec().nodes())));
+      case CLOCK_JUMP -> jumpClock(node);
       case USURPER -> usurp(anyGroup(), node);
       case LAGGARD -> lag(anyGroup(), node.address());
       case NEW_NODE -> grow();
@@ -189,18 +188,19 @@ public final class Nemesis {
     node.host().setStallChance(chance);
   }
 
-  /** Always on the same node: nothing can tell the time if most clocks are far off. */
+  /** One at a time: nothing can tell the time if most clocks are far off. */
   private void jumpClock(SimNode node) {
-    if (cluster.spec().nodes() < 3) {
+    if (clockIsWild || cluster.nodes().size() < 3) {
       return;
     }
-
+    clockIsWild = true;
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
     node.host().setClockError(error);
     if (world.chance(0.5)) {
       alone(node, () -> forAWhile(node::crash, node::start));
     }
     forAWhile(() -> {}, () -> node.host().setClockError(0));
+    clockIsWild = false;
   }
 
   /** The old leader hears nothing of it for a while, and goes on answering. */

@@ -1,23 +1,26 @@
 package org.branchgraph.core.cluster;
 
+import java.util.function.LongSupplier;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
 
 /**
- * This node's own clock, plus the offset that its {@link TimeKeeper} finds. The wall clock is read
- * just once, so a later jump of it changes nothing.
+ * This node's own clock, plus the offset that its {@link TimeKeeper} finds. It counts on from the
+ * wall clock at the start, so a later jump of that does not move it.
  */
 public final class ClusterClock implements Clock {
   private final Lane lane;
+  private final LongSupplier wallMicros;
   private final long startMicros;
   private final long startNanos;
   private volatile long offset;
   private volatile boolean agreed;
 
-  public ClusterClock(Lane lane, long wallMicros) {
+  public ClusterClock(Lane lane, LongSupplier wallMicros) {
     this.lane = lane;
-    startMicros = wallMicros;
+    this.wallMicros = wallMicros;
+    startMicros = wallMicros.getAsLong();
     startNanos = lane.nanos();
   }
 
@@ -37,6 +40,11 @@ public final class ClusterClock implements Clock {
 
   long own() {
     return Stamps.fromUnixMicros(startMicros + (lane.nanos() - startNanos) / 1000);
+  }
+
+  /** What the machine says now. Unlike {@link #own}, it recovers from being wrong at the start. */
+  long wall() {
+    return Stamps.fromUnixMicros(wallMicros.getAsLong());
   }
 
   long offset() {

@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
@@ -21,7 +22,7 @@ import org.branchgraph.core.runtime.Stamps;
 
 /**
  * Sets the cluster's clock on this node, by a panel of up to five nodes. A running cluster keeps
- * its time and only drifts towards the panel's own clocks, so that restarting nodes with wrong
+ * its time and only drifts towards the panel's wall clocks, so that restarting nodes with wrong
  * clocks cannot age the data. In doubt it takes the lower reading. All figures are offsets from
  * this node's own clock.
  */
@@ -34,7 +35,11 @@ final class TimeKeeper {
   private static final long UNSETTLED_PAUSE_MILLIS = 50;
   private static final long PAUSE_MILLIS = 2000;
   private static final long PAUSE_MILLIS_PER_NODE = 10;
-  private static final long DRIFT_MAX = 20 * Stamps.MILLISECOND;
+
+  /** Half a percent of the pause: a node also takes over the steps of those that went before it. */
+  private static final long DRIFT_MAX = 10 * Stamps.MILLISECOND;
+
+  private record Samples(List<Long> wall, List<Long> own, List<Long> agreed) {}
 
   private final Rpc rpc;
   private final Lane lane;
@@ -60,8 +65,10 @@ final class TimeKeeper {
   }
 
   private ClockReading reading() {
+    long wall = clock.wall();
     return ClockReading.newBuilder()
-        .setOwn(floor > Stamps.SECOND ? 0 : clock.own())
+        .setWall(wall < clock.own() + floor - Stamps.SECOND ? 0 : wall)
+        .setOwn(clock.own())
         .setCluster(settled.isDone() ? clock.now() : 0)
         .build();
   }
@@ -104,16 +111,17 @@ final class TimeKeeper {
   }
 
   private void consult(List<String> panel) {
-    List<Long> own = new ArrayList<>();
-    List<Long> agreed = new ArrayList<>();
+    Samples samples = new Samples(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     List<Promise<Done>> calls =
-        panel.stream().map(node -> lane.start(() -> sample(node, own, agreed))).toList();
+        panel.stream().map(node -> lane.start(() -> sample(node, samples))).toList();
     long answers = calls.stream().filter(call -> call.settle() == null).count();
-    if (!agreed.isEmpty()) {
-      long offset = lowerMedian(agreed);
-      set(own.size() == panel.size() ? drifted(offset, own) : offset);
+    List<Long> wall = samples.wall();
+    if (!samples.agreed().isEmpty()) {
+      long offset = lowerMedian(samples.agreed());
+      boolean whole = wall.size() == panel.size() && samples.own().size() == panel.size();
+      set(whole ? drifted(offset, samples) : offset);
     } else if (!settled.isDone() && answers > panel.size() / 2) {
-      set(own.isEmpty() ? floor : Math.max(floor, lowerMedian(own)));
+      set(wall.isEmpty() ? floor : Math.max(floor, lowerMedian(wall)));
     }
   }
 
@@ -123,13 +131,14 @@ final class TimeKeeper {
     settled.complete(DONE);
   }
 
-  /** Leaps only forward, and only as far as every clock agrees. */
-  private static long drifted(long offset, List<Long> own) {
-    long drift = Math.clamp(lowerMedian(own) - offset, -DRIFT_MAX, DRIFT_MAX);
-    return Math.max(offset + drift, Collections.min(own));
+  /** Leaps only forward, and only as far as every clock agrees, both now and at its start. */
+  private static long drifted(long offset, Samples samples) {
+    long drift = Math.clamp(lowerMedian(samples.wall()) - offset, -DRIFT_MAX, DRIFT_MAX);
+    long leap = Math.min(Collections.min(samples.wall()), Collections.min(samples.own()));
+    return Math.max(offset + drift, leap);
   }
 
-  private void sample(String node, List<Long> own, List<Long> agreed) {
+  private void sample(String node, Samples samples) {
     long sent = clock.own();
     Deadline deadline = lane.deadline(ANSWER_MILLIS);
     ClockReading reading =
@@ -137,12 +146,15 @@ final class TimeKeeper {
     long received = clock.own();
     // It was read at some time during the call: take the one that asks for the least change.
     long present = settled.isDone() ? clock.offset() : 0;
-    if (reading.getOwn() != 0) {
-      own.add(Math.clamp(present, reading.getOwn() - received, reading.getOwn() - sent));
-    }
-    if (reading.getCluster() != 0) {
-      agreed.add(Math.clamp(present, reading.getCluster() - received, reading.getCluster() - sent));
-    }
+    ObjLongConsumer<List<Long>> note =
+        (offsets, time) -> {
+          if (time != 0) {
+            offsets.add(Math.clamp(present, time - received, time - sent));
+          }
+        };
+    note.accept(samples.wall(), reading.getWall());
+    note.accept(samples.own(), reading.getOwn());
+    note.accept(samples.agreed(), reading.getCluster());
   }
 
   static long lowerMedian(List<Long> values) {

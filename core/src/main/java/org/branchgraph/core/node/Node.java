@@ -47,7 +47,7 @@ public final class Node {
     exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
     catalog = new CatalogService(rpc, host.store(), settings.seeds());
-    clock = new ClusterClock(control, host.wallMicros().getAsLong());
+    clock = new ClusterClock(control, host.wallMicros());
     membership =
         new Membership(
             new NodeParts(rpc, settings, host.store(), host.replication(), catalog, clock),

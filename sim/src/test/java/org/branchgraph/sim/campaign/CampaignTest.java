@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Nemesis.Fault;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.model.Shapes;
@@ -20,6 +21,17 @@ class CampaignTest {
   @Test
   void promisesHoldUnderFaults() {
     Seeds.run(200, CampaignTest::underFaults);
+  }
+
+  @Test
+  void promisesHoldWhileOneClockAfterAnotherIsWild() {
+    Seeds.run(
+        30,
+        world -> {
+          Fault other = world.pick(List.of(Fault.SPLIT, Fault.POWER_CUT, Fault.CRASH, Fault.PARTITION));
+          new Campaign(world, Shapes.any(world).withRetention(8000))
+              .play(Set.of(Fault.CLOCK_JUMP, other), 700);
+        });
   }
 
   @Test

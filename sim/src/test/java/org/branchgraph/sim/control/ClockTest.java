@@ -1,0 +1,51 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+
+class ClockTest {
+  private static final long HOURS_OFF = Duration.ofHours(5).toMillis();
+
+  @Test
+  void clocksThatWereWrongAtTheirNodesStartsOneByOneDoNotAddUp() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          for (SimNode node : cluster.nodes()) {
+            node.host().setClockError(HOURS_OFF);
+            node.crash();
+            node.start();
+            cluster.awaitHealthy();
+            node.host().setClockError(0);
+          }
+          world.sleep(60_000);
+
+          assertThat(errorMillis(cluster)).isBetween(-100L, 100L);
+        });
+  }
+
+  @Test
+  void aJumpOfEveryClockUnderARunningClusterAgesNoData() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(world.chance(0.5) ? 1 : 3));
+          cluster.nodes().forEach(node -> node.host().setClockError(HOURS_OFF));
+          world.sleep(60_000);
+
+          assertThat(errorMillis(cluster)).as("a drift of 1%").isBetween(0L, 600L);
+        });
+  }
+
+  private static long errorMillis(SimCluster cluster) {
+    return (Stamps.toUnixMicros(cluster.status().getNow()) - cluster.world().unixMicros()) / 1000;
+  }
+}
