@@ -22,6 +22,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.LargeEdits;
 import org.branchgraph.core.transaction.TraversalMemory;
 import org.branchgraph.core.view.InheritedCache;
 
@@ -38,6 +39,7 @@ public final class Node {
   private final Membership membership;
   private final TraversalMemory traversalMemory =
       new TraversalMemory(Runtime.getRuntime().maxMemory() / 3);
+  private final LargeEdits largeEdits = new LargeEdits(Runtime.getRuntime().maxMemory());
   private final List<Entrance> entrances = new ArrayList<>();
   private final List<Gatekeeper.Gate> gates = new ArrayList<>();
 
@@ -62,7 +64,7 @@ public final class Node {
     Lane lane = rpc.lane();
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access);
-    Gateway gateway = new Gateway(rpc, access, clock, router, cache, traversalMemory);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache, traversalMemory, largeEdits);
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

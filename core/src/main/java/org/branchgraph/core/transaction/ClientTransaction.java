@@ -104,7 +104,7 @@ final class ClientTransaction {
     }
     edits += request.getEditsCount();
     Limits.checkTransaction(edits, bytes + added);
-    gateway.admission.buffer(added);
+    gateway.admission.buffer(bytes, added);
     bytes += added;
   }
 
@@ -130,7 +130,9 @@ final class ClientTransaction {
         complete = reply.getIds().getCursor() == 0;
       }
       case COMMIT -> {
-        reply.setCommitted(commit(open, request.getCommit().getId()));
+        CommitId id = request.getCommit().getId();
+        reply.setCommitted(
+            gateway.admission.commit(bytes, open.deadline(), () -> commit(open, id)));
         return true;
       }
       case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}

@@ -23,7 +23,7 @@ public final class Gateway {
   final Outcomes outcomes;
   final Fallbacks fallbacks;
   final TraversalMemory traversalMemory;
-  final Admission admission = new Admission();
+  final Admission admission;
   final Set<Session> sessions = new LinkedHashSet<>();
 
   private final Rpc rpc;
@@ -41,12 +41,14 @@ public final class Gateway {
       Clock clock,
       Router router,
       InheritedCache cache,
-      TraversalMemory traversalMemory) {
+      TraversalMemory traversalMemory,
+      LargeEdits largeEdits) {
     this.rpc = rpc;
     this.traversalMemory = traversalMemory;
     this.catalog = catalog;
     this.clock = clock;
     this.router = router;
+    admission = new Admission(largeEdits);
     views = new Views(router, catalog, clock);
     reader = new ViewReader(router, cache);
     outcomes = new Outcomes(router);

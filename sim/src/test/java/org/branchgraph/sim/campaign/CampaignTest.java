@@ -28,7 +28,8 @@ class CampaignTest {
     Seeds.run(
         30,
         world -> {
-          Fault other = world.pick(List.of(Fault.SPLIT, Fault.POWER_CUT, Fault.CRASH, Fault.PARTITION));
+          Fault other =
+              world.pick(List.of(Fault.SPLIT, Fault.POWER_CUT, Fault.CRASH, Fault.PARTITION));
           new Campaign(world, Shapes.any(world).withRetention(8000))
               .play(Set.of(Fault.CLOCK_JUMP, other), 700);
         });
