@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Method;
@@ -102,13 +103,13 @@ public final class ChangeService {
   /** The spans' pages as one, up to the first that is cut short. */
   private Page read(int shard, ReadRequest read, List<Span> spans) {
     ReadRequest narrowed = read.toBuilder().clearSpans().addAllSpans(spans).build();
-    Page.Builder joined = Page.newBuilder();
+    PageWriter joined = new PageWriter();
     Deadline deadline = lane.deadline(KEPT_MILLIS);
     for (Page page :
         rpc.call(rpc.self(), shard, ShardCalls.READ, narrowed, deadline).await().getPagesList()) {
-      joined.addAllVersions(page.getVersionsList());
+      joined.addAll(page);
       if (!page.getResume().isEmpty()) {
-        return joined.setResume(page.getResume()).build();
+        return joined.build(page.getResume());
       }
     }
     return joined.build();

@@ -12,9 +12,12 @@ import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Slice;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -147,7 +150,7 @@ public final class Delta {
     Page to = Pages.overlay(newer.own(), older.shared());
     Page from = Pages.overlay(older.own(), newer.shared());
     Page either = Pages.overlay(to, from);
-    List<Version> touched = either.getVersionsList();
+    List<Version> touched = Pages.versions(either);
     ByteString resume = touched.size() > limit ? touched.get(limit).getKey() : either.getResume();
     List<ByteString> keys =
         touched.stream()
@@ -199,12 +202,12 @@ public final class Delta {
     if (since == 0) {
       return new Side(page, Page.getDefaultInstance());
     }
-    Page.Builder own = Page.newBuilder().setResume(page.getResume());
+    PageWriter own = new PageWriter();
     List<Version> superseded = new ArrayList<>();
     boolean inherits = shared.layers().size() > 1;
-    for (Version version : page.getVersionsList()) {
+    for (Version version : Pages.versions(page)) {
       if (version.getStamp() > since) {
-        own.addVersions(version);
+        own.add(version);
         if (!inherits) {
           superseded.add(Records.tombstone(version.getKey()));
         }
@@ -214,25 +217,17 @@ public final class Delta {
         superseded.set(superseded.size() - 1, version);
       }
     }
-    return new Side(own.build(), Page.newBuilder().addAllVersions(superseded).build());
+    return new Side(own.build(page.getResume()), Pages.of(superseded, ByteString.EMPTY));
   }
 
   /** For each key, the page's version of it. */
   private static List<@Nullable Version> align(List<ByteString> keys, Page page) {
     List<@Nullable Version> aligned = new ArrayList<>(keys.size());
-    int next = 0;
+    PageCursor record = PageCursor.of(page);
     for (ByteString key : keys) {
-      Version match = null;
-      while (match == null && next < page.getVersionsCount()) {
-        Version version = page.getVersions(next);
-        int order = version.getKey().equals(key) ? 0 : Spans.ORDER.compare(version.getKey(), key);
-        if (order > 0) {
-          break;
-        }
-        match = order == 0 ? version : null;
-        next++;
-      }
-      aligned.add(match);
+      Slice wanted = Slice.of(key);
+      record.seek(wanted);
+      aligned.add(record.valid() && record.compareTo(wanted) == 0 ? record.version() : null);
     }
     return aligned;
   }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -87,7 +88,7 @@ public final class Lookups {
       List<Integer> stillOpen = new ArrayList<>();
       for (int i = 0; i < pages.size(); i++) {
         int slot = open.get(i);
-        found.set(slot, concat(found.get(slot), pages.get(i).getVersionsList()));
+        found.set(slot, concat(found.get(slot), Pages.versions(pages.get(i))));
         Span rest = Spans.after(asked.get(i), pages.get(i));
         if (rest != null) {
           rests.add(rest);

@@ -19,6 +19,7 @@ import org.branchgraph.api.Revision;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -75,7 +76,7 @@ final class Replay {
       ReadRequest.Builder request = layer.request(List.of(span), versionsMax, false);
       request.setStamp(Math.min(layer.stamp(), before - 1));
       Page page = Delta.history(gateway, request, deadline);
-      for (Version version : page.getVersionsList()) {
+      for (Version version : Pages.versions(page)) {
         byStamp.computeIfAbsent(version.getStamp(), stamp -> new ArrayList<>()).add(version);
         if (counts.add(version.getKey(), 1) + 1 == versionsMax) {
           floor = Math.max(floor, version.getStamp());

@@ -19,6 +19,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
@@ -116,7 +117,7 @@ final class ReplicaCheck {
     Map<String, Set<Version>> byNode = new LinkedHashMap<>();
     pages.forEach(
         (node, page) -> {
-          Set<Version> versions = new LinkedHashSet<>(page.getVersionsList());
+          Set<Version> versions = new LinkedHashSet<>(Pages.versions(page));
           versions.removeIf(version -> !Spans.contains(covered, version.getKey()));
           byNode.put(node, versions);
         });

@@ -1,78 +1,162 @@
 package org.branchgraph.core.graph;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Lays pages of the same span over one another. */
+/** Cuts, joins and filters pages, and lays pages of the same span over one another. */
 public final class Pages {
+  public static final Page EMPTY = Page.getDefaultInstance();
+
   private Pages() {}
+
+  /** The page of the records that are packed in these bytes, which it shares. */
+  public static Page of(byte[] records, int from, int to, int count, ByteString resume) {
+    if (count == 0 && resume.isEmpty()) {
+      return EMPTY;
+    }
+    return Page.newBuilder()
+        .setRecords(UnsafeByteOperations.unsafeWrap(records, from, to - from))
+        .setCount(count)
+        .setResume(resume)
+        .build();
+  }
+
+  public static Page of(Collection<Version> versions, ByteString resume) {
+    PageWriter page = new PageWriter();
+    versions.forEach(page::add);
+    return page.build(resume);
+  }
+
+  /** Unpacks the records, at the price of several objects for each. */
+  public static List<Version> versions(Page page) {
+    List<Version> versions = new ArrayList<>(page.getCount());
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      versions.add(record.version());
+    }
+    return versions;
+  }
+
+  /** The stamp of the newest record, or 0. */
+  public static long newest(Page page) {
+    long newest = 0;
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      newest = Math.max(newest, record.stamp());
+    }
+    return newest;
+  }
 
   /**
    * Where both have a record, the upper one's wins. The result ends where the shorter page does.
    */
   public static Page overlay(Page upper, Page lower) {
-    if (upper.getVersionsCount() == 0 && upper.getResume().isEmpty()) {
+    return merge(upper, lower, true);
+  }
+
+  /** As {@link #overlay}, over a page without tombstones, and leaving none. */
+  public static Page visible(Page upper, Page live) {
+    return live.getCount() == 0 && live.getResume().isEmpty()
+        ? retain(upper, PageCursor::isLive)
+        : merge(upper, live, false);
+  }
+
+  private static Page merge(Page upper, Page lower, boolean tombstones) {
+    if (upper.getCount() == 0 && upper.getResume().isEmpty()) {
       return lower;
     }
     ByteString resume = earlier(upper.getResume(), lower.getResume());
-    List<Version> merged = new ArrayList<>(upper.getVersionsCount() + lower.getVersionsCount());
-    int below = 0;
-    for (Version above : upper.getVersionsList()) {
-      for (; below < lower.getVersionsCount(); below++) {
-        int order = Spans.ORDER.compare(lower.getVersions(below).getKey(), above.getKey());
-        if (order > 0) {
-          break;
-        } else if (order < 0) {
-          merged.add(lower.getVersions(below));
+    PageCursor above = PageCursor.of(before(upper, resume));
+    PageCursor below = PageCursor.of(before(lower, resume));
+    PageWriter merged = new PageWriter(above.end - above.at + below.end - below.at);
+    for (; above.valid(); above.next()) {
+      for (int order; below.valid() && (order = below.compareTo(above)) <= 0; below.next()) {
+        if (order < 0) {
+          merged.add(below);
         }
       }
-      merged.add(above);
+      if (tombstones || above.isLive()) {
+        merged.add(above);
+      }
     }
-    merged.addAll(lower.getVersionsList().subList(below, lower.getVersionsCount()));
-    if (!resume.isEmpty()) {
-      merged.removeIf(version -> Spans.ORDER.compare(version.getKey(), resume) >= 0);
+    for (; below.valid(); below.next()) {
+      merged.add(below);
     }
-    return Page.newBuilder().addAllVersions(merged).setResume(resume).build();
+    return merged.build(resume);
+  }
+
+  private static Page before(Page page, ByteString resume) {
+    return resume.equals(page.getResume())
+        ? page
+        : within(page, Spans.between(ByteString.EMPTY, resume));
+  }
+
+  /** The part of the page that lies in the span, which must not start before the page's does. */
+  public static Page within(Page page, Span span) {
+    boolean reaches =
+        page.getResume().isEmpty() || Spans.ORDER.compare(span.getTo(), page.getResume()) <= 0;
+    return within(PageCursor.of(page), span, reaches ? ByteString.EMPTY : page.getResume());
+  }
+
+  /** The page of the records ahead of the cursor that lie in the span. */
+  public static Page within(PageCursor records, Span span, ByteString resume) {
+    records.seek(Slice.of(span.getFrom()));
+    int from = records.at;
+    int count = records.seek(Slice.of(span.getTo()));
+    return of(records.array, from, records.at, count, resume);
   }
 
   /** The first page followed by the one that was read from where it ended. */
   public static Page join(Page first, Page next) {
-    return first.toBuilder()
-        .addAllVersions(next.getVersionsList())
-        .setResume(next.getResume())
-        .build();
+    return first.getCount() == 0
+        ? next
+        : new PageWriter(first.getRecords().size() + next.getRecords().size())
+            .addAll(first)
+            .addAll(next)
+            .build(next.getResume());
   }
 
   /** The page, ended early if it has more records than the limit. */
   public static Page cut(Page page, int limit) {
-    if (page.getVersionsCount() <= limit) {
+    if (page.getCount() <= limit) {
       return page;
     }
-    return Page.newBuilder()
-        .addAllVersions(page.getVersionsList().subList(0, limit))
-        .setResume(page.getVersions(limit).getKey())
-        .build();
-  }
-
-  public static Page withoutTombstones(Page page) {
-    return retain(page, Version::hasValue);
+    PageCursor record = PageCursor.of(page);
+    int from = record.at;
+    for (int i = 0; i < limit; i++) {
+      record.next();
+    }
+    return of(record.array, from, record.at, limit, record.key());
   }
 
   /** What a fork sees of a layer that it inherits. */
   public static Page inheritable(Page page) {
-    return retain(page, version -> !Keys.part(version.getKey()).isCollectors());
+    return retain(page, record -> !record.part().isCollectors());
   }
 
-  public static Page retain(Page page, Predicate<Version> wanted) {
-    for (Version version : page.getVersionsList()) {
-      if (!wanted.test(version)) {
-        List<Version> kept = page.getVersionsList().stream().filter(wanted).toList();
-        return Page.newBuilder().addAllVersions(kept).setResume(page.getResume()).build();
+  public static Page retain(Page page, Predicate<PageCursor> wanted) {
+    if (page.getCount() == 0) {
+      return page;
+    }
+    PageCursor record = PageCursor.of(page);
+    int from = record.at;
+    int leading = 0;
+    for (; record.valid() && wanted.test(record); record.next()) {
+      leading++;
+    }
+    if (!record.valid()) {
+      return page;
+    }
+    PageWriter kept = new PageWriter(record.end - from);
+    kept.addPacked(record.array, from, record.at, leading);
+    for (record.next(); record.valid(); record.next()) {
+      if (wanted.test(record)) {
+        kept.add(record);
       }
     }
-    return page;
+    return kept.build(page.getResume());
   }
 
   private static ByteString earlier(ByteString resume, ByteString other) {

@@ -3,6 +3,7 @@ package org.branchgraph.core.graph;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import java.util.Comparator;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
@@ -73,14 +74,16 @@ public final class Spans {
   }
 
   public static boolean isWithinEntity(Span span) {
-    ByteString from = span.getFrom();
-    if (from.size() <= END.size()) {
+    if (span.getFrom().size() <= END.size()) {
       return false;
     }
-    int shared = Keys.partOffset(from);
+    Slice from = Slice.of(span.getFrom());
+    Slice to = Slice.of(span.getTo());
+    int shared = Keys.partOffset(span.getFrom());
     return from.size() > shared
-        && span.getTo().size() > shared
-        && compare(from, span.getTo(), shared) == 0;
+        && to.size() > shared
+        && Arrays.equals(
+            from.array, from.from, from.from + shared, to.array, to.from, to.from + shared);
   }
 
   /** For a span within an entity, a bit for each part that it touches, by the part's code. */
@@ -120,17 +123,6 @@ public final class Spans {
   }
 
   private static int compare(ByteString left, ByteString right) {
-    int order = compare(left, right, Math.min(left.size(), right.size()));
-    return order == 0 ? left.size() - right.size() : order;
-  }
-
-  private static int compare(ByteString left, ByteString right, int length) {
-    for (int i = 0; i < length; i++) {
-      int order = Byte.compareUnsigned(left.byteAt(i), right.byteAt(i));
-      if (order != 0) {
-        return order;
-      }
-    }
-    return 0;
+    return Slice.of(left).compareTo(Slice.of(right));
   }
 }

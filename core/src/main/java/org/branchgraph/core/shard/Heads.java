@@ -3,17 +3,15 @@ package org.branchgraph.core.shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -32,13 +30,13 @@ final class Heads {
   private static final long SURVEY_PAUSE_MILLIS = 5;
   private static final int CHANGES_PER_BUDGET_CHECK = 16_384;
 
-  private static final List<Side> SIDES = List.of(Side.values());
+  private static final Side[] SIDES = Side.values();
 
   private final Lane lane;
   private final Store store;
   private final Shard shard;
   private final LongSupplier budgetBytes;
-  private final Int2ObjectMap<Map<Side, LayerHead>> layers = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<LayerHead[]> layers = new Int2ObjectOpenHashMap<>();
   private long nextSurveyTurnNanos;
   private int changes;
   private int sheddings;
@@ -51,26 +49,30 @@ final class Heads {
     nextSurveyTurnNanos = lane.nanos();
   }
 
-  /** The rows that hold the span, in order; null if they are not what counts at the stamp. */
-  @Nullable List<Row> rows(int layer, Span span, long stamp) {
+  /**
+   * The span's records above one stamp, up to the limit; null if the present ones are not what
+   * counts at the other stamp.
+   */
+  @Nullable Page page(int layer, Span span, long since, long stamp, int limit) {
     if (!Spans.isWithinEntity(span)) {
       return null;
     }
     noteChanges(1);
-    KeyRange range = Spans.stored(layer, span);
-    Map<Side, LayerHead> sides = sides(layer);
+    LayerHead[] sides = sides(layer);
+    int hash = (int) Keys.hash(span.getFrom());
     int parts = Spans.parts(span);
-    List<Row> rows = new ArrayList<>(2);
-    for (Side side : SIDES) {
-      byte[] row =
-          (parts & side.parts()) == 0 ? Row.EMPTY : head(sides, side).row(hashOf(range.from()));
+    Page page = Pages.EMPTY;
+    for (int i = 0; i < SIDES.length && page.getResume().isEmpty(); i++) {
+      byte[] row = (parts & SIDES[i].parts()) == 0 ? Row.EMPTY : sides[i].row(hash);
       if (row == null || Row.newest(row) > stamp) {
         return null;
-      } else if (row.length > Row.EMPTY.length) {
-        rows.add(new Row(row, range));
+      } else if (Row.newest(row) > since) {
+        Page all = Row.page(row, span);
+        Page recent = since == 0 ? all : Pages.retain(all, record -> record.stamp() > since);
+        page = Pages.join(page, Pages.cut(recent, limit - page.getCount()));
       }
     }
-    return rows;
+    return page;
   }
 
   /** To be told of everything that the replica writes. */
@@ -78,13 +80,13 @@ final class Heads {
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) -> {
-          Map<Side, LayerHead> sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
+          LayerHead[] sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
           if (sides != null) {
             head(sides, Side.of(key)).put(hashOf(key), key, value);
           }
         }
         case Batch.Delete(Column column, byte[] key) -> {
-          Map<Side, LayerHead> sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
+          LayerHead[] sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
           if (sides != null) {
             head(sides, Side.of(key)).delete(hashOf(key), key);
           }
@@ -106,13 +108,13 @@ final class Heads {
     layers.clear();
   }
 
-  private Map<Side, LayerHead> sides(int layer) {
-    Map<Side, LayerHead> sides = layers.get(layer);
+  private LayerHead[] sides(int layer) {
+    LayerHead[] sides = layers.get(layer);
     if (sides == null) {
-      sides = new EnumMap<>(Side.class);
-      for (Side side : SIDES) {
-        sides.put(side, new LayerHead(store, layer, side));
-      }
+      sides =
+          Arrays.stream(SIDES)
+              .map(side -> new LayerHead(store, layer, side))
+              .toArray(LayerHead[]::new);
       layers.put(layer, sides);
       long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
       long to = Math.min(shard.getTo(), Keys.firstPosition(layer + 1));
@@ -122,8 +124,8 @@ final class Heads {
   }
 
   /** Notes which hashes have records, a few at a time. A new fork is done at once. */
-  private void survey(int layer, Map<Side, LayerHead> sides, KeyRange rest, int stepsSoFar) {
-    if (!sides.equals(layers.get(layer))) {
+  private void survey(int layer, LayerHead[] sides, KeyRange rest, int stepsSoFar) {
+    if (sides != layers.get(layer)) {
       return;
     }
     byte[] resume = null;
@@ -137,7 +139,7 @@ final class Heads {
       resume = cursor.valid() ? cursor.key() : null;
     }
     if (resume == null || stepsSoFar > SURVEY_STEPS_MAX) {
-      for (LayerHead head : sides.values()) {
+      for (LayerHead head : sides) {
         head.endSurvey(resume == null);
       }
       return;
@@ -175,11 +177,12 @@ final class Heads {
   }
 
   private Stream<LayerHead> heads() {
-    return layers.values().stream().flatMap(sides -> sides.values().stream());
+    return layers.values().stream().flatMap(Arrays::stream);
   }
 
-  private static LayerHead head(Map<Side, LayerHead> sides, Side side) {
-    return Invariants.present(sides.get(side), "every side");
+  @SuppressWarnings("EnumOrdinal") // The array is made from the same values.
+  private static LayerHead head(LayerHead[] sides, Side side) {
+    return sides[side.ordinal()];
   }
 
   private static int hashOf(byte[] stored) {

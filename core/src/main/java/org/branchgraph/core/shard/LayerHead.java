@@ -2,10 +2,8 @@ package org.branchgraph.core.shard;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectIterator;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a hash that is not here has no record, which is so for most reads of a fork.
  */
 final class LayerHead {
-  private static final int ROW_BYTES_MAX = 512 << 10;
+
   private static final int SLOT_BYTES = 32;
 
   /** The store may have records that are not in memory. */
@@ -58,7 +56,7 @@ final class LayerHead {
   void put(int hash, byte[] key, byte[] value) {
     byte[] row = known(hash);
     if (row.length > 0) {
-      boolean fits = row.length + Row.entryBytes(key, value) <= ROW_BYTES_MAX;
+      boolean fits = row.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
       set(hash, fits ? Row.with(row, key, value) : TOO_LARGE);
     } else if (surveying) {
       found(hash);
@@ -115,27 +113,18 @@ final class LayerHead {
 
   private byte[] load(int hash) {
     long position = Keys.firstPosition(layer) | Integer.toUnsignedLong(hash);
-    List<byte[]> keysAndValues = new ArrayList<>();
-    int size = Row.EMPTY.length;
+    PageWriter newest = new PageWriter();
     try (Cursor cursor = store.scan(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
-      while (cursor.valid() && size <= ROW_BYTES_MAX) {
+      while (cursor.valid() && newest.bytes() <= side.rowBytesMax) {
         byte[] key = cursor.key();
         if (Side.of(key) == side) {
-          keysAndValues.addAll(List.of(key, cursor.value()));
-          size += Row.entryBytes(key, keysAndValues.getLast());
+          newest.add(key, cursor.value(), StoredValues.VALUE_OFFSET);
           LayerScan.passRecord(cursor, key);
         } else {
           cursor.seek(Side.past(key));
         }
       }
     }
-    if (size > ROW_BYTES_MAX) {
-      return TOO_LARGE;
-    }
-    ByteBuffer row = ByteBuffer.allocate(size).put(Row.EMPTY);
-    for (int i = 0; i < keysAndValues.size(); i += 2) {
-      Row.append(row, keysAndValues.get(i), keysAndValues.get(i + 1));
-    }
-    return row.array();
+    return newest.bytes() > side.rowBytesMax ? TOO_LARGE : Row.of(newest.build());
   }
 }

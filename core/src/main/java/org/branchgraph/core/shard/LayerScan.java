@@ -8,10 +8,12 @@ import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.Column;
@@ -55,10 +57,8 @@ final class LayerScan {
     for (Span whole : reads.getSpansList()) {
       for (Span span = whole; span != null; ) {
         Page page = new LayerScan(replica, request, until).page(span);
-        for (Version version : page.getVersionsList()) {
-          if (reads.getCollector() || !Keys.part(version.getKey()).isCollectors()) {
-            return true;
-          }
+        if ((reads.getCollector() ? page : Pages.inheritable(page)).getCount() > 0) {
+          return true;
         }
         span = Spans.after(span, page);
       }
@@ -70,7 +70,7 @@ final class LayerScan {
   static boolean exists(Replica replica, int layer, Check check) {
     ReadRequest request = ReadRequest.newBuilder().setLayer(layer).build();
     Page header = new LayerScan(replica, request, Long.MAX_VALUE).page(Spans.of(check.getKey()));
-    return header.getVersionsCount() == 0 ? check.getInherited() : header.getVersions(0).hasValue();
+    return header.getCount() == 0 ? check.getInherited() : PageCursor.of(header).isLive();
   }
 
   /** The newest version met above the stamp, or 0. */
@@ -112,37 +112,39 @@ final class LayerScan {
     if (isSpent()) {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
-    List<Row> rows = usesCache ? replica.cached(request.getLayer(), span, stamp) : null;
-    if (rows == null) {
+    Leader leader = usesCache ? replica.leader() : null;
+    Page cached =
+        leader == null
+            ? null
+            : leader.heads.page(request.getLayer(), span, request.getSince(), stamp, room());
+    if (cached == null) {
       return readStore(span);
     }
-    return rows.isEmpty() ? Page.getDefaultInstance() : readRows(rows);
+    Page page = request.getContent() ? withContent(cached) : cached;
+    visited += page.getCount();
+    bytes += page.getRecords().size();
+    return page;
   }
 
-  /** A row has one version of each record, and none above the stamp. */
-  private Page readRows(List<Row> rows) {
-    Page.Builder page = Page.newBuilder();
-    for (Row row : rows) {
-      for (; row.valid(); row.next()) {
-        if (isSpent() || isFull(page.getVersionsCount())) {
-          return page.setResume(row.recordKey()).build();
-        }
-        visited++;
-        if (row.stamp() > request.getSince()) {
-          page.addVersions(version(row.recordKey(), row.stamp(), row.recordValue()));
-        }
+  private Page withContent(Page cached) {
+    PageWriter page = new PageWriter();
+    for (PageCursor record = PageCursor.of(cached); record.valid(); record.next()) {
+      if (record.isLive() && record.part() == Part.CONTENT) {
+        addWithContent(page, record.key(), record.stamp(), record.value());
+      } else {
+        page.add(record);
       }
     }
-    return page.build();
+    return page.build(cached.getResume());
   }
 
   private Page readStore(Span span) {
-    Page.Builder page = Page.newBuilder();
+    PageWriter page = new PageWriter();
     KeyRange range = Spans.stored(request.getLayer(), span);
     try (Cursor cursor = walk == null ? replica.store.scan(range) : walk.scan(range)) {
       for (byte[] key = keyAt(cursor); key.length > 0; key = keyAt(cursor)) {
-        if (isSpent() || isFull(page.getVersionsCount())) {
-          return page.setResume(Keys.recordKey(key)).build();
+        if (isSpent() || isFull(page.count())) {
+          return page.build(Keys.recordKey(key));
         }
         visited++;
         readRecord(cursor, key, page);
@@ -152,7 +154,7 @@ final class LayerScan {
   }
 
   /** Takes what is wanted of the record under the cursor, and moves on to the next record. */
-  private void readRecord(Cursor cursor, byte[] first, Page.Builder page) {
+  private void readRecord(Cursor cursor, byte[] first, PageWriter page) {
     int taken = 0;
     int steps = 0;
     for (byte[] key = first; isSameRecord(key, first); key = keyAt(cursor)) {
@@ -170,9 +172,7 @@ final class LayerScan {
               ? taken == 0 || (request.getHistory() && !isFull(taken))
               : taken > 0 && request.getSuperseded();
       if (wanted) {
-        byte[] value = cursor.value();
-        page.addVersions(
-            version(Keys.recordKey(key), version, StoredValues.value(value, 0, value.length)));
+        add(page, key, cursor.value());
         taken++;
       }
       if (recent && request.getHistory() && !isFull(taken)) {
@@ -226,23 +226,30 @@ final class LayerScan {
     }
   }
 
-  private Version version(ByteString key, long at, @Nullable ByteString value) {
-    Version.Builder version = Version.newBuilder().setKey(key).setStamp(at);
-    bytes += key.size() + Keys.STAMP_BYTES;
-    if (value != null) {
-      version.setValue(value);
-      bytes += value.size();
-      if (request.getContent() && Keys.part(key) == Part.CONTENT) {
-        byte[] content =
-            replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
-        if (content == null) {
-          throw Failure.Kind.WRONG_REPLICA.because("the content was removed while it was read");
-        }
-        version.setContent(UnsafeByteOperations.unsafeWrap(content));
-        bytes += content.length;
-      }
+  private void add(PageWriter page, byte[] key, byte[] value) {
+    int before = page.bytes();
+    if (request.getContent()
+        && StoredValues.isLive(value)
+        && Keys.storedPart(key) == Part.CONTENT) {
+      addWithContent(page, Keys.recordKey(key), Keys.stamp(key), StoredValues.value(value));
+    } else {
+      page.add(key, value, StoredValues.VALUE_OFFSET);
     }
-    return version.build();
+    bytes += page.bytes() - before;
+  }
+
+  private void addWithContent(PageWriter page, ByteString key, long at, ByteString value) {
+    byte[] content = replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
+    if (content == null) {
+      throw Failure.Kind.WRONG_REPLICA.because("the content was removed while it was read");
+    }
+    page.add(key, at, value, UnsafeByteOperations.unsafeWrap(content));
+  }
+
+  /** The most records that the next page may have. */
+  private int room() {
+    int left = REPLY_RECORDS_VISITED - visited;
+    return request.getLimit() > 0 ? Math.min(request.getLimit(), left) : left;
   }
 
   private boolean isFull(int versions) {

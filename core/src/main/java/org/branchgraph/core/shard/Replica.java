@@ -279,11 +279,6 @@ public final class Replica implements StateMachine {
     return leader;
   }
 
-  /** The span as of the stamp, if it can be had without the store. */
-  @Nullable List<Row> cached(int layer, Span span, long stamp) {
-    return leader == null ? null : leader.heads.rows(layer, span, stamp);
-  }
-
   Leader requireLeader() {
     if (leader == null) {
       throw WRONG_REPLICA.because("this replica of shard " + id + " does not lead");

@@ -145,7 +145,8 @@ final class ReplicaReads {
     return replica.locks.at(position).stream()
             .anyMatch(hold -> hold.footprint.writesOwnedAt(position))
         || ((Spans.parts(span) & Side.STATE.parts()) != 0
-            && replica.cached(layer, span, leader.proposer.now() - RECENTLY) == null);
+            && leader.heads.page(layer, span, Long.MAX_VALUE, leader.proposer.now() - RECENTLY, 0)
+                == null);
   }
 
   /** Waits until the store holds every version of the spans that there will be up to the stamp. */

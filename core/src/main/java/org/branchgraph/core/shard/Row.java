@@ -3,127 +3,112 @@ package org.branchgraph.core.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.store.KeyRange;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Slice;
+import org.branchgraph.core.graph.Span;
 
 /**
- * The newest version of each of some records, packed in key order into one array that never
- * changes, so that millions of rows cost the garbage collector little. An instance is a cursor over
- * one.
+ * The newest version of each of some records, in key order in one array that never changes, so that
+ * millions of rows cost the garbage collector little. The records are packed as in a page, so most
+ * reads share the array instead of copying it.
  *
  * <pre>
- * row   = newest stamp(8) entry*
- * entry = key length(2) value length(4) stored-key stored-value
+ * row = newest stamp(8) count(4) offset of the last record(4) record*
  * </pre>
  */
 final class Row {
-  static final byte[] EMPTY = new byte[Long.BYTES];
+  private static final int COUNT_OFFSET = 8;
+  private static final int LAST_OFFSET = 12;
+  private static final int HEADER_BYTES = 16;
 
-  private static final int LENGTHS_BYTES = 6;
+  static final byte[] EMPTY = new byte[HEADER_BYTES];
 
-  private final byte[] row;
-  private final ByteBuffer numbers;
-  private final byte[] end;
-  private int at = Long.BYTES;
+  private Row() {}
 
-  Row(byte[] row, KeyRange range) {
-    this(row, range.to());
-    seek(range.from(), range.from().length);
-  }
-
-  private Row(byte[] row, byte[] end) {
-    this.row = row;
-    this.end = end;
-    numbers = ByteBuffer.wrap(row);
+  static byte[] of(Page page) {
+    if (page.getCount() == 0) {
+      return EMPTY;
+    }
+    byte[] row = new byte[HEADER_BYTES + page.getRecords().size()];
+    page.getRecords().copyTo(row, HEADER_BYTES);
+    int last = 0;
+    for (PageCursor record = records(row); record.valid(); record.next()) {
+      last = record.offset();
+    }
+    return withHeader(row, Pages.newest(page), page.getCount(), last);
   }
 
   static long newest(byte[] row) {
     return ByteBuffer.wrap(row).getLong(0);
   }
 
-  /** The row with this version, unless it has a newer one of the record. */
+  /** The row's records in the span. */
+  static Page page(byte[] row, Span span) {
+    PageCursor first = records(row);
+    if (!first.valid()) {
+      return Pages.EMPTY;
+    } else if (first.compareTo(Slice.of(span.getFrom())) >= 0
+        && new PageCursor(row, last(row), row.length).compareTo(Slice.of(span.getTo())) < 0) {
+      return Pages.of(row, HEADER_BYTES, row.length, count(row), ByteString.EMPTY);
+    }
+    return Pages.within(first, span, ByteString.EMPTY);
+  }
+
+  /** The row with this stored version, unless it has a newer one of the record. */
   static byte[] with(byte[] row, byte[] key, byte[] value) {
-    Row cursor = new Row(row, key);
-    int recordBytes = key.length - Keys.STAMP_BYTES;
-    cursor.seek(key, recordBytes);
-    int start = cursor.at;
-    if (cursor.isOnRecord(key)) {
-      if (cursor.compareTo(key, key.length) < 0) {
-        return row;
-      }
-      cursor.next();
+    PageCursor record = records(row);
+    boolean replaces = seek(record, key);
+    if (replaces && record.stamp() > Keys.stamp(key)) {
+      return row;
     }
-    int rest = row.length - cursor.at;
-    ByteBuffer edited = ByteBuffer.allocate(start + entryBytes(key, value) + rest);
-    append(edited.put(row, 0, start), key, value).put(row, cursor.at, rest);
-    return edited.array();
+    int start = record.offset();
+    if (replaces) {
+      record.next();
+    }
+    int rest = row.length - record.offset();
+    byte[] edited = new byte[start + StoredValues.packedBytes(key, value) + rest];
+    System.arraycopy(row, 0, edited, 0, start);
+    int end = PageWriter.pack(edited, start, key, value, StoredValues.VALUE_OFFSET);
+    System.arraycopy(row, record.offset(), edited, end, rest);
+    return withHeader(
+        edited,
+        Math.max(newest(row), Keys.stamp(key)),
+        count(row) + (replaces ? 0 : 1),
+        rest == 0 ? start : last(row) + edited.length - row.length);
   }
 
-  static int entryBytes(byte[] key, byte[] value) {
-    return LENGTHS_BYTES + key.length + value.length;
-  }
-
-  /** Adds a version to a row in the making. */
-  static ByteBuffer append(ByteBuffer row, byte[] key, byte[] value) {
-    row.putLong(0, Math.max(row.getLong(0), Keys.stamp(key)));
-    return row.putShort((short) key.length).putInt(value.length).put(key).put(value);
-  }
-
-  /** Whether the row has exactly this version. */
+  /** Whether the row has exactly this stored version. */
   static boolean has(byte[] row, byte[] key) {
-    Row cursor = new Row(row, key);
-    cursor.seek(key, key.length);
-    return cursor.at < row.length && cursor.compareTo(key, key.length) == 0;
+    PageCursor record = records(row);
+    return seek(record, key) && record.stamp() == Keys.stamp(key);
   }
 
-  boolean valid() {
-    return at < row.length && compareTo(end, end.length) < 0;
+  /** Moves to where the stored version's record belongs, and says whether it is there. */
+  private static boolean seek(PageCursor record, byte[] stored) {
+    int length = stored.length - Keys.LAYER_BYTES - Keys.STAMP_BYTES;
+    Slice key = Slice.of(UnsafeByteOperations.unsafeWrap(stored, Keys.LAYER_BYTES, length));
+    record.seek(key);
+    return record.valid() && record.compareTo(key) == 0;
   }
 
-  long stamp() {
-    return ~numbers.getLong(keyEnd() - Keys.STAMP_BYTES);
+  private static PageCursor records(byte[] row) {
+    return new PageCursor(row, HEADER_BYTES, row.length);
   }
 
-  /** The record's key, sharing the row's bytes. */
-  ByteString recordKey() {
-    int from = at + LENGTHS_BYTES + Keys.LAYER_BYTES;
-    return UnsafeByteOperations.unsafeWrap(row, from, keyEnd() - Keys.STAMP_BYTES - from);
+  private static int count(byte[] row) {
+    return ByteBuffer.wrap(row).getInt(COUNT_OFFSET);
   }
 
-  /** The record's value, sharing the row's bytes; null in a tombstone. */
-  @Nullable ByteString recordValue() {
-    return StoredValues.value(row, keyEnd(), entryEnd());
+  private static int last(byte[] row) {
+    return ByteBuffer.wrap(row).getInt(LAST_OFFSET);
   }
 
-  void next() {
-    at = entryEnd();
-  }
-
-  private void seek(byte[] key, int length) {
-    while (at < row.length && compareTo(key, length) < 0) {
-      next();
-    }
-  }
-
-  private boolean isOnRecord(byte[] key) {
-    if (at == row.length || numbers.getShort(at) != key.length) {
-      return false;
-    }
-    int length = key.length - Keys.STAMP_BYTES;
-    return Arrays.equals(row, at + LENGTHS_BYTES, at + LENGTHS_BYTES + length, key, 0, length);
-  }
-
-  private int compareTo(byte[] key, int length) {
-    return Arrays.compareUnsigned(row, at + LENGTHS_BYTES, keyEnd(), key, 0, length);
-  }
-
-  private int keyEnd() {
-    return at + LENGTHS_BYTES + numbers.getShort(at);
-  }
-
-  private int entryEnd() {
-    return keyEnd() + numbers.getInt(at + Short.BYTES);
+  private static byte[] withHeader(byte[] row, long newest, int count, int last) {
+    ByteBuffer.wrap(row).putLong(newest).putInt(count).putInt(last);
+    return row;
   }
 }

@@ -7,14 +7,19 @@ import org.branchgraph.core.graph.Part;
  * The runs of an entity's records that are cached apart, so that its links never crowd its props.
  */
 enum Side {
-  STATE(Part.HEADER.code(), Part.OUT.code()),
-  OUTGOING(Part.OUT.code(), Part.IN.code()),
-  INCOMING(Part.IN.code(), (byte) Part.values().length);
+  STATE(Part.HEADER.code(), Part.OUT.code(), 512 << 10),
+  /** A read of an entity takes all of these, so even a long row is cheaper than the store. */
+  OUTGOING(Part.OUT.code(), Part.IN.code(), 4 << 20),
+  INCOMING(Part.IN.code(), (byte) Part.values().length, 512 << 10);
+
+  /** Each write copies its row, so a longer one is left to the store. */
+  final int rowBytesMax;
 
   private final byte firstPart;
   private final byte endPart;
 
-  Side(byte firstPart, byte endPart) {
+  Side(byte firstPart, byte endPart, int rowBytesMax) {
+    this.rowBytesMax = rowBytesMax;
     this.firstPart = firstPart;
     this.endPart = endPart;
   }

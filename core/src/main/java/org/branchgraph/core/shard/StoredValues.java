@@ -4,14 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.jspecify.annotations.Nullable;
 
 /** A version's stored value: empty for a tombstone, else the byte 1 and the record's value. */
 public final class StoredValues {
+  static final int VALUE_OFFSET = 1;
+
   private static final byte[] TOMBSTONE = {};
 
   private StoredValues() {}
@@ -21,12 +23,13 @@ public final class StoredValues {
   }
 
   public static ByteString value(byte[] stored) {
-    return UnsafeByteOperations.unsafeWrap(stored, 1, stored.length - 1);
+    return UnsafeByteOperations.unsafeWrap(stored, VALUE_OFFSET, stored.length - VALUE_OFFSET);
   }
 
-  /** The value stored in these bytes of the array; null for a tombstone. */
-  static @Nullable ByteString value(byte[] array, int from, int to) {
-    return from == to ? null : UnsafeByteOperations.unsafeWrap(array, from + 1, to - from - 1);
+  /** The bytes that a stored version takes in a page. */
+  static int packedBytes(byte[] key, byte[] stored) {
+    return PageWriter.bytesOf(
+        key.length - Keys.LAYER_BYTES - Keys.STAMP_BYTES, stored.length - VALUE_OFFSET);
   }
 
   public static void put(Batch batch, int layer, Version version, long stamp) {

@@ -22,6 +22,8 @@ import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -121,7 +123,7 @@ final class Cutter {
     ByteString end = Spans.covered(span, history).getTo();
     NavigableMap<ByteString, Trail> trails = new TreeMap<>(Spans.ORDER);
     started.forEach(trail -> trails.put(trail.key(), trail));
-    List<Trail> later = Trail.of(history.getVersionsList());
+    List<Trail> later = Trail.of(Pages.versions(history));
     List<ByteString> fresh =
         later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
     Iterator<@Nullable ByteString> before =
@@ -139,21 +141,20 @@ final class Cutter {
 
   private Page history(Span whole, int limit, Deadline deadline) {
     Layer layer = viewAt.apply(stops.getLast()).top();
-    Page.Builder history = Page.newBuilder();
-    for (Span span = whole; span != null && history.getVersionsCount() < limit; ) {
+    PageWriter history = new PageWriter();
+    ByteString resume = ByteString.EMPTY;
+    for (Span span = whole; span != null && history.count() < limit; ) {
       if (deadline.passed()) {
         throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
       }
       ReadRequest.Builder request = layer.request(List.of(span), 0, false);
       Page page =
           Delta.history(gateway, request.setSince(stops.getFirst()).addAllStops(stops), deadline);
-      page.getVersionsList().stream()
-          .filter(version -> Keys.part(version.getKey()).isData())
-          .forEach(history::addVersions);
-      history.setResume(page.getResume());
+      history.addAll(Pages.retain(page, record -> record.part().isData()));
+      resume = page.getResume();
       span = Spans.after(span, page);
     }
-    return history.build();
+    return history.build(resume);
   }
 
   /** Goes on with the value that the record has at each later stop, where that is a change. */

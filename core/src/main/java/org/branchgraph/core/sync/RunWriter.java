@@ -24,6 +24,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -127,7 +128,7 @@ final class RunWriter {
     for (Span span = Spans.all(); span != null; ) {
       Page page = readPage(unpublished, span, deadline);
       writer.remove(
-          Lists.transform(page.getVersionsList(), each -> each.toBuilder().clearValue().build()),
+          Lists.transform(Pages.versions(page), each -> each.toBuilder().clearValue().build()),
           deadline);
       span = Spans.after(span, page);
     }
@@ -150,7 +151,7 @@ final class RunWriter {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
       Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
-      trails(page.getVersionsList(), deadline).forEach(trail -> trail.addTo(amounts));
+      trails(Pages.versions(page), deadline).forEach(trail -> trail.addTo(amounts));
       span = Spans.after(span, page);
     }
     List<Trail.HashStep> steps = new ArrayList<>();

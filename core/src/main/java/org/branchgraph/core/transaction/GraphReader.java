@@ -16,6 +16,7 @@ import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
@@ -68,7 +69,7 @@ final class GraphReader {
   }
 
   private Found found(String id, Page page, Get get) {
-    Entity entity = Records.entity(id, page.getVersionsList());
+    Entity entity = Records.entity(id, Pages.versions(page));
     if (entity == null) {
       return Found.getDefaultInstance();
     }
@@ -100,13 +101,13 @@ final class GraphReader {
   }
 
   private boolean rescueSources(List<Page> pages, boolean incoming) {
-    List<Page> filled = pages.stream().filter(page -> page.getVersionsCount() > 0).toList();
+    List<Page> filled = pages.stream().filter(page -> page.getCount() > 0).toList();
     List<Page> flags = flags(filled.stream().map(page -> flagOfOwner(page, incoming)).toList());
     if (incoming) {
       List<ByteString> suspects = new ArrayList<>();
       for (int i = 0; i < filled.size(); i++) {
-        if (flags.get(i).getVersionsCount() > 0) {
-          for (Version link : filled.get(i).getVersionsList()) {
+        if (flags.get(i).getCount() > 0) {
+          for (Version link : Pages.versions(filled.get(i))) {
             suspects.add(Keys.condemned(Keys.link(link.getKey()).getSource()));
           }
         }
@@ -117,7 +118,7 @@ final class GraphReader {
   }
 
   private static ByteString flagOfOwner(Page links, boolean incoming) {
-    String owner = Keys.entity(links.getVersions(0).getKey());
+    String owner = Keys.entity(PageCursor.of(links).key());
     return incoming ? Keys.sourcesCondemned(owner) : Keys.condemned(owner);
   }
 
@@ -130,7 +131,7 @@ final class GraphReader {
     Span span = from(scan.getCursor(), Spans.all());
     Page page = transaction.read(List.of(span), PAGE_RECORDS, false).getFirst();
     List<ByteString> headers =
-        page.getVersionsList().stream()
+        Pages.versions(page).stream()
             .filter(version -> Keys.part(version.getKey()) == Part.HEADER)
             .filter(header -> !scan.hasType() || typeOf(header).equals(scan.getType()))
             .map(Version::getKey)
@@ -169,7 +170,7 @@ final class GraphReader {
 
   private static LinkPage linkPage(Page page, Part part) {
     LinkPage.Builder links = LinkPage.newBuilder().setCursor(page.getResume());
-    for (Version version : page.getVersionsList()) {
+    for (Version version : Pages.versions(page)) {
       if (Keys.part(version.getKey()) == part) {
         links.addLinks(Records.link(version));
       }

@@ -71,10 +71,7 @@ final class Plan {
   Page over(Span span, Page page) {
     Span covered = Spans.covered(span, page);
     Collection<Version> own = writes.subMap(covered.getFrom(), covered.getTo()).values();
-    return own.isEmpty()
-        ? page
-        : Pages.withoutTombstones(
-            Pages.overlay(Page.newBuilder().addAllVersions(own).build(), page));
+    return own.isEmpty() ? page : Pages.visible(Pages.of(own, ByteString.EMPTY), page);
   }
 
   void add(List<Step> steps) {
@@ -161,7 +158,7 @@ final class Plan {
     require(id, true);
     Span span = Spans.entity(id, Part.HEADER, Part.IN);
     for (Page page = found; ; ) {
-      page.getVersionsList().forEach(version -> deleteRecord(id, version.getKey()));
+      Pages.versions(page).forEach(version -> deleteRecord(id, version.getKey()));
       Span rest = Spans.after(span, page);
       if (rest == null || !binding) {
         break;
@@ -194,24 +191,25 @@ final class Plan {
     set(amounts.getId(), Props.sums(amounts.getId(), props, amounts.getPropsList()));
   }
 
-  private void put(Entity wanted, Page found) {
+  private void put(Entity wanted, Page page) {
     String id = wanted.getId();
-    Entity entity = look(id, found);
+    Entity entity = look(id, page);
     if (entity == null) {
       create(wanted);
       return;
     }
     String type = wanted.getType().isEmpty() ? entity.getType() : wanted.getType();
+    List<Version> found = Pages.versions(page);
     // Even a put that changes nothing must leave a young record, or the sweep under way takes it.
-    boolean condemned = Keys.part(found.getVersionsList().getLast().getKey()) == Part.CONDEMNED;
+    boolean condemned = Keys.part(found.getLast().getKey()) == Part.CONDEMNED;
     if (condemned || !type.equals(entity.getType())) {
-      Header header = Protos.parse(Header.parser(), found.getVersions(0).getValue());
+      Header header = Protos.parse(Header.parser(), found.getFirst().getValue());
       write(Records.header(id, type, header.getPropsList()));
     }
     set(id, Props.changes(entity.getPropsList(), wanted.getPropsList()));
     if (!wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
-      Version last = found.getVersions(found.getVersionsCount() - (condemned ? 2 : 1));
+      Version last = found.get(found.size() - (condemned ? 2 : 1));
       if (!last.getKey().equals(content.getKey()) || !last.getValue().equals(content.getValue())) {
         write(content);
       }
@@ -220,7 +218,7 @@ final class Plan {
 
   /** What was read needs no check of its own, since the commit checks the read. */
   private @Nullable Entity look(String id, Page found) {
-    Entity entity = Records.entity(id, found.getVersionsList());
+    Entity entity = Records.entity(id, Pages.versions(found));
     if (binding) {
       Boolean assumed = existsNow.put(id, entity != null);
       if (assumed != null && assumed && entity == null) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
@@ -43,7 +44,7 @@ final class Rescues {
     }
     List<String> flagged =
         pages.stream()
-            .flatMap(page -> page.getVersionsList().stream())
+            .flatMap(page -> Pages.versions(page).stream())
             .filter(Rescues::isFlag)
             .map(flag -> Keys.entity(flag.getKey()))
             .filter(pardoned::add)
@@ -100,7 +101,7 @@ final class Rescues {
                 .getPagesList();
     List<Span> spans = ids.stream().map(id -> Spans.of(Keys.condemned(id))).toList();
     return flags.readAll(spans, Part.OUT).stream()
-        .flatMap(page -> page.getVersionsList().stream())
+        .flatMap(page -> Pages.versions(page).stream())
         .filter(version -> version.getValue().equals(Condemned.SWEPT))
         .map(version -> Keys.entity(version.getKey()))
         .toList();

@@ -17,6 +17,7 @@ import org.branchgraph.api.Edit;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -133,8 +134,8 @@ public final class Transaction {
         : pages.stream().map(page -> Pages.retain(page, this::isUnswept)).toList();
   }
 
-  private boolean isUnswept(Version version) {
-    ByteString key = version.getKey();
+  private boolean isUnswept(PageCursor record) {
+    ByteString key = record.key();
     return !swept.contains(Keys.entity(key))
         && (Keys.part(key) != Part.IN || !swept.contains(Keys.link(key).getSource()));
   }
@@ -237,7 +238,7 @@ public final class Transaction {
           Check.newBuilder()
               .setKey(headers.get(request.getChecksCount()).getFrom())
               .setExists(expected.next())
-              .setInherited(page.getVersionsCount() > 0));
+              .setInherited(page.getCount() > 0));
     }
     return request;
   }

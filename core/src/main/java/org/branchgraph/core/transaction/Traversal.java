@@ -11,6 +11,7 @@ import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -79,7 +80,7 @@ final class Traversal {
     List<Page> pages = reader.linkPages(spans, query.getIncoming(), wanted);
     long bytes = 0;
     for (int i = 0; i < spans.size(); i++) {
-      for (Version link : pages.get(i).getVersionsList()) {
+      for (Version link : Pages.versions(pages.get(i))) {
         String id = Keys.rest(link.getKey()).get(1);
         if (reached() < limit && seen.add(id)) {
           found.addIds(id);

@@ -7,8 +7,8 @@ import java.util.List;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
@@ -73,9 +73,7 @@ final class WeakSnapshot implements Snapshot {
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     lowest = Math.max(lowest, Math.min(stamp, gateway.catalog().view().horizon()));
     for (Page page : reply.getPagesList()) {
-      for (Version version : page.getVersionsList()) {
-        lowest = Math.max(lowest, version.getStamp());
-      }
+      lowest = Math.max(lowest, Pages.newest(page));
     }
     return inherited.under(reply.getPagesList());
   }

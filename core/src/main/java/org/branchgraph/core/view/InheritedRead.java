@@ -9,7 +9,6 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReadReply;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +66,7 @@ public final class InheritedRead {
       for (int i = 0; i < each.indexes().size(); i++) {
         int index = each.indexes().get(i);
         Page own = reply.getPages(i);
-        pages[index] = Pages.withoutTombstones(Pages.overlay(Pages.inheritable(own), pages[index]));
+        pages[index] = Pages.visible(Pages.inheritable(own), pages[index]);
         remember(each.depth(), index, own, reply.getValidUntil());
       }
     }
@@ -80,7 +79,7 @@ public final class InheritedRead {
     List<Page> below = await();
     List<Page> visible = new ArrayList<>(own.size());
     for (int i = 0; i < own.size(); i++) {
-      visible.add(Pages.withoutTombstones(Pages.overlay(own.get(i), below.get(i))));
+      visible.add(Pages.visible(own.get(i), below.get(i)));
     }
     return visible;
   }
@@ -107,9 +106,7 @@ public final class InheritedRead {
       return;
     }
     long from = depth + 1 < layers.size() ? layers.get(depth + 1).stamp() : 0;
-    for (Version version : own.getVersionsList()) {
-      from = Math.max(from, version.getStamp());
-    }
+    from = Math.max(from, Pages.newest(own));
     cache.put(layers.get(depth), span, pages[index], from, validUntil);
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Lane;
@@ -66,7 +67,7 @@ final class LayerFilters {
     Span rest = Spans.all();
     for (int pages = 0; rest != null && pages < PAGES_MAX; pages++) {
       Page page = reader.apply(rest);
-      page.getVersionsList().forEach(version -> hashes.add(Keys.hash(version.getKey())));
+      Pages.versions(page).forEach(version -> hashes.add(Keys.hash(version.getKey())));
       rest = Spans.after(rest, page);
     }
     long knownBelow = rest == null ? Spans.HASHES : Keys.hash(rest.getFrom());

@@ -3,6 +3,7 @@ package org.branchgraph.core.view;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -45,7 +46,7 @@ public final class ViewReader {
   public void forEach(View view, Span whole, boolean content, Consumer<Version> visitor) {
     for (Span span = whole; span != null; ) {
       Page page = read(view, List.of(span), 0, content, lane.deadline(PAGE_MILLIS)).getFirst();
-      page.getVersionsList().forEach(visitor);
+      Pages.versions(page).forEach(visitor);
       span = Spans.after(span, page);
     }
   }

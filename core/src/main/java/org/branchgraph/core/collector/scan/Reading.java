@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.ObjIntConsumer;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -75,7 +76,7 @@ public final class Reading {
               asked.stream().map(Rest::span).toList(), gateway.lane().deadline(CALL_MILLIS));
       for (int i = 0; i < asked.size(); i++) {
         int index = asked.get(i).index();
-        pages.get(i).getVersionsList().forEach(version -> visitor.accept(version, index));
+        Pages.versions(pages.get(i)).forEach(version -> visitor.accept(version, index));
         Span rest = Spans.after(asked.get(i).span(), pages.get(i));
         if (rest != null) {
           open.add(new Rest(rest, index));
