@@ -22,33 +22,52 @@ class MergeConflict(_message.Message):
     target: str
     def __init__(self, kind: _Optional[str] = ..., id: _Optional[str] = ..., name: _Optional[str] = ..., base: _Optional[str] = ..., source: _Optional[str] = ..., target: _Optional[str] = ...) -> None: ...
 
+class MergeProgress(_message.Message):
+    __slots__ = ["phase", "share"]
+    class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    COMPARING: MergeProgress.Phase
+    PHASE_FIELD_NUMBER: _ClassVar[int]
+    SHARE_FIELD_NUMBER: _ClassVar[int]
+    WAITING: MergeProgress.Phase
+    WRITING: MergeProgress.Phase
+    phase: MergeProgress.Phase
+    share: float
+    def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
+
 class MergeRequest(_message.Message):
-    __slots__ = ["dry_run", "prefer", "source", "target"]
+    __slots__ = ["dry_run", "piece_records", "prefer", "request_id", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     NEITHER: MergeRequest.Side
+    PIECE_RECORDS_FIELD_NUMBER: _ClassVar[int]
     PREFER_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     SOURCE: MergeRequest.Side
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     TARGET: MergeRequest.Side
     TARGET_FIELD_NUMBER: _ClassVar[int]
     dry_run: bool
+    piece_records: int
     prefer: MergeRequest.Side
+    request_id: int
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ...) -> None: ...
 
 class MergeResult(_message.Message):
-    __slots__ = ["conflict_count", "conflicts", "entities", "links", "stamp"]
+    __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "stamp"]
     CONFLICTS_FIELD_NUMBER: _ClassVar[int]
     CONFLICT_COUNT_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    PROGRESS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     conflict_count: int
     conflicts: _containers.RepeatedCompositeFieldContainer[MergeConflict]
     entities: int
     links: int
+    progress: MergeProgress
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., progress: _Optional[_Union[MergeProgress, _Mapping]] = ...) -> None: ...

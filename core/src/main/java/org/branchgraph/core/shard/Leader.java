@@ -80,6 +80,7 @@ final class Leader {
       awaitSplit();
       replica.requireHolds(footprint);
       replica.requireLive(request.getLayer());
+      LayerHolds.requireWritable(state.layer(request.getLayer()));
       requireWelcome(request);
       validateReads(request);
       Locks.Hold obstacle = locks.clashing(footprint, unused -> true);

@@ -151,6 +151,7 @@ final class ReplicaReads {
 
   /** Waits until the store holds every version of the spans that there will be up to the stamp. */
   void awaitSettled(int layer, List<Span> spans, long stamp) {
+    LayerHolds.requireReadable(replica.state.layer(layer), stamp);
     Footprint footprint = null;
     Deadline patience = null;
     while (true) {

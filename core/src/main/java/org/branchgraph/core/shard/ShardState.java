@@ -95,13 +95,21 @@ final class ShardState {
 
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   long safe(int layer) {
-    long safe = progress.getClosed();
+    long safe = Math.min(progress.getClosed(), readableUntil(layer));
     for (Undecided each : undecided.values()) {
       if (layer == 0 || each.prepared().getRequest().getLayer() == layer) {
         safe = Math.min(safe, each.prepared().getStamp() - 1);
       }
     }
     return safe;
+  }
+
+  private long readableUntil(int layer) {
+    return layer == 0
+        ? layers.values().stream()
+            .mapToLong(LayerHolds::readableUntil)
+            .reduce(Long.MAX_VALUE, Math::min)
+        : LayerHolds.readableUntil(layer(layer));
   }
 
   /**
@@ -238,21 +246,29 @@ final class ShardState {
 
     private void rewrite(Rewrite rewrite) {
       int layer = rewrite.getLayer();
-      if (admits(rewrite)) {
+      if (admits(rewrite) && rewrite.getPieceOf() != 0) {
+        Attempt nobodys =
+            new Attempt(CommitId.newBuilder().setClient(rewrite.getEpoch()).build(), 0);
+        commit(layer, nobodys, rewrite.getPieceOf(), rewrite.getPutsList());
+      } else if (admits(rewrite)) {
         freedBytes += rewrite.getFreedBytes();
         rewrite.getRemovalsList().forEach(gone -> StoredValues.remove(batch, layer, gone));
         rewrite.getPutsList().forEach(put -> StoredValues.put(batch, layer, put, put.getStamp()));
       }
     }
 
-    private void setLayer(LayerState state) {
-      int layer = state.getLayer();
+    private void setLayer(LayerState told) {
+      int layer = told.getLayer();
+      LayerState state = LayerHolds.next(layer(layer), told);
       boolean forgotten = state.getLife() == LayerState.Life.FORGOTTEN;
       if (state.getEpoch() < layer(layer).getEpoch()
           || (forgotten && layer(layer).getLife() != LayerState.Life.DROPPED)) {
         return;
       }
-      if (forgotten || (state.getLife() == LayerState.Life.LIVE && state.getEpoch() == 0)) {
+      if (forgotten
+          || (state.getLife() == LayerState.Life.LIVE
+              && state.getEpoch() == 0
+              && !state.hasHold())) {
         layers.remove(layer);
         batch.delete(Column.META, keys.layer(layer));
         return;
@@ -309,6 +325,10 @@ final class ShardState {
 
   boolean admits(Rewrite rewrite) {
     LayerState state = layer(rewrite.getLayer());
-    return rewrite.getEpoch() >= state.getEpoch() && state.getLife() != LayerState.Life.DROPPED;
+    boolean current =
+        rewrite.getPieceOf() == 0
+            ? rewrite.getEpoch() >= state.getEpoch()
+            : LayerHolds.admitsPiece(state, rewrite);
+    return current && state.getLife() != LayerState.Life.DROPPED;
   }
 }

@@ -22,8 +22,8 @@ import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Upkeep;
 
-/** Writes exact versions into a mirror's layer, under an epoch that a later job can fence out. */
-final class LayerWriter {
+/** Writes exact versions into a layer, under an epoch that a later job can fence out. */
+public final class LayerWriter {
   /** A shard applies a rewrite in one go, and commits wait behind it. */
   private static final int RECORDS_PER_REWRITE = 2000;
 
@@ -35,15 +35,22 @@ final class LayerWriter {
   private final Router router;
   private final int layer;
   private final long epoch;
+  private final long pieceOf;
 
-  LayerWriter(Router router, int layer, long epoch) {
+  public LayerWriter(Router router, int layer, long epoch) {
+    this(router, layer, epoch, 0);
+  }
+
+  /** Writes the pieces of the commit with that stamp, into a layer that is held for it. */
+  public LayerWriter(Router router, int layer, long epoch, long pieceOf) {
+    this.pieceOf = pieceOf;
     this.router = router;
     this.layer = layer;
     this.epoch = epoch;
   }
 
   /** Returns a stamp that a replica has closed only if it has the versions. */
-  long put(List<Version> versions, Deadline deadline) {
+  public long put(List<Version> versions, Deadline deadline) {
     return rewrite(versions, Rewrite.Builder::addAllPuts, deadline);
   }
 
@@ -66,7 +73,8 @@ final class LayerWriter {
       Deadline deadline) {
     Function<Batch, Long> send =
         batch -> {
-          Rewrite.Builder rewrite = Rewrite.newBuilder().setLayer(layer).setEpoch(epoch);
+          Rewrite.Builder rewrite =
+              Rewrite.newBuilder().setLayer(layer).setEpoch(epoch).setPieceOf(pieceOf);
           Upkeep upkeep =
               Upkeep.newBuilder().setRewrite(fill.apply(rewrite, batch.versions())).build();
           return router.leaderCall(batch.shard(), ShardCalls.UPKEEP, upkeep, deadline).getClock();

@@ -79,7 +79,16 @@ final class WeakSnapshot implements Snapshot {
   }
 
   private ReadReply readOwn(ReadRequest.Builder request, Deadline deadline) {
-    if (stamp == 0) {
+    long beforeMerge = layers.branch().getReadableUntil();
+    if (stamp == 0
+        && beforeMerge != 0
+        && beforeMerge >= Math.max(lowest, ownLast)
+        && gateway.catalog().isInReach()) {
+      // Nothing else commits until the merge is whole, so this stamp is the present.
+      stamp = beforeMerge;
+      oldest = stamp;
+      behindFence |= stamp < gateway.transactions().floor();
+    } else if (stamp == 0) {
       oldest = freshEnough();
       // Without the time, it cannot tell where the fences before its restart were.
       behindFence |= !gateway.clock().isAgreed();
