@@ -64,6 +64,10 @@ final class Committer {
 
   private long attempt(Map<Integer, CommitRequest> parts) {
     parts.values().forEach(Committer::requireSmallEnough);
+    return gateway.replicaRoom.withRoomFor(parts, deadline, () -> send(parts));
+  }
+
+  private long send(Map<Integer, CommitRequest> parts) {
     List<Integer> shards = List.copyOf(parts.keySet());
     // Send nothing until every shard has a leader, so that a minority's refusal is certain.
     List<String> leaders = new ArrayList<>(shards.size());

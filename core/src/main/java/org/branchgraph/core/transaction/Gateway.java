@@ -24,6 +24,7 @@ public final class Gateway {
   final Fallbacks fallbacks;
   final TraversalMemory traversalMemory;
   final Admission admission;
+  final ReplicaRoom replicaRoom;
   final Set<Session> sessions = new LinkedHashSet<>();
 
   private final Rpc rpc;
@@ -49,6 +50,7 @@ public final class Gateway {
     this.clock = clock;
     this.router = router;
     admission = new Admission(largeEdits);
+    replicaRoom = new ReplicaRoom(rpc, router);
     views = new Views(router, catalog, clock);
     reader = new ViewReader(router, cache);
     outcomes = new Outcomes(router);
