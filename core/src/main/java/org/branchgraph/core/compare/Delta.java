@@ -59,14 +59,18 @@ public final class Delta {
   private final Predicate<Part> wanted;
 
   /** The difference in users' data. */
-  public Delta(Gateway gateway, View from, View to) {
-    this(gateway, from, to, Part::isData);
+  public Delta(Gateway gateway, Lookups lookups, View from, View to) {
+    this(gateway, lookups, from, to, Part::isData);
   }
 
   public Delta(Gateway gateway, View from, View to, Predicate<Part> wanted) {
+    this(gateway, new Lookups(gateway), from, to, wanted);
+  }
+
+  private Delta(Gateway gateway, Lookups lookups, View from, View to, Predicate<Part> wanted) {
     this.gateway = gateway;
     this.wanted = wanted;
-    lookups = new Lookups(gateway);
+    this.lookups = lookups;
     shared = common(from, to);
     onlyFrom = above(shared, from);
     onlyTo = above(shared, to);

@@ -4,7 +4,9 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,6 +15,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReadRequest;
@@ -27,23 +30,43 @@ public final class Lookups {
   private static final int SPANS_PER_REQUEST = 1000;
   private static final int REQUESTS_AT_ONCE = 3;
 
+  private record Wanted(List<ByteString> keys, Deadline deadline) {}
+
+  private record Found(JointKeys keys, List<@Nullable ByteString> values) {}
+
   private final Gateway gateway;
+  private final Map<View, Batcher<Wanted, Found>> joint = new HashMap<>();
 
   public Lookups(Gateway gateway) {
     this.gateway = gateway;
   }
 
-  /** The value of each key; null where it is absent. */
+  /**
+   * The value of each key; null where it is absent. Fibers that ask of one view at the same time
+   * are served together: many forks want the same keys of their parent, or neighbouring ones, and a
+   * seek costs as much as dozens of steps.
+   */
   public List<@Nullable ByteString> values(View view, List<ByteString> keys, Deadline deadline) {
-    List<@Nullable ByteString> values = new ArrayList<>(keys.size());
-    if (view.layers().isEmpty()) {
-      keys.forEach(key -> values.add(null));
-      return values;
+    if (view.layers().isEmpty() || keys.isEmpty()) {
+      return Collections.nCopies(keys.size(), null);
     }
-    for (List<Version> found : records(view, Lists.transform(keys, Spans::of), false, deadline)) {
+    Found found =
+        joint
+            .computeIfAbsent(view, unused -> new Batcher<>(gateway.lane(), all -> find(view, all)))
+            .submit(new Wanted(keys, deadline))
+            .await();
+    return found.keys().pick(keys, found.values());
+  }
+
+  private Found find(View view, List<Wanted> all) {
+    JointKeys keys =
+        gateway.lane().offload(() -> new JointKeys(Lists.transform(all, Wanted::keys))).await();
+    List<Span> spans = Lists.transform(keys.distinct(), Spans::of);
+    List<@Nullable ByteString> values = new ArrayList<>(spans.size());
+    for (List<Version> found : records(view, spans, false, all.getLast().deadline())) {
       values.add(found.isEmpty() ? null : found.getFirst().getValue());
     }
-    return values;
+    return new Found(keys, values);
   }
 
   /** The live records of each span. */

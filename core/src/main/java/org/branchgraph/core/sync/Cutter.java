@@ -47,12 +47,15 @@ final class Cutter {
   private record Trails(List<Trail> list, ByteString end) {}
 
   private final Gateway gateway;
+  private final Lookups lookups;
   private final View base;
   private final List<Long> stops;
   private final Function<Long, View> viewAt;
 
-  Cutter(Gateway gateway, View base, List<Long> stops, Function<Long, View> viewAt) {
+  Cutter(
+      Gateway gateway, Lookups lookups, View base, List<Long> stops, Function<Long, View> viewAt) {
     this.gateway = gateway;
+    this.lookups = lookups;
     this.base = base;
     this.stops = stops;
     this.viewAt = viewAt;
@@ -106,7 +109,7 @@ final class Cutter {
   private Trails trails(Span span, int limit, Deadline deadline) {
     long firstStop = stops.getFirst();
     ChangePage changes =
-        new Delta(gateway, base, viewAt.apply(firstStop)).page(span, limit, deadline);
+        new Delta(gateway, lookups, base, viewAt.apply(firstStop)).page(span, limit, deadline);
     ByteString end = changes.resume().isEmpty() ? span.getTo() : changes.resume();
     List<Trail> trails = new ArrayList<>(changes.list().size());
     for (Change change : changes.list()) {
@@ -126,8 +129,7 @@ final class Cutter {
     List<Trail> later = Trail.of(Pages.versions(history));
     List<ByteString> fresh =
         later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
-    Iterator<@Nullable ByteString> before =
-        new Lookups(gateway).values(base, fresh, deadline).iterator();
+    Iterator<@Nullable ByteString> before = lookups.values(base, fresh, deadline).iterator();
     for (Trail more : later) {
       Trail start = trails.get(more.key());
       Trail whole =
@@ -186,7 +188,7 @@ final class Cutter {
         (stop, indexes) -> {
           List<Span> spans = indexes.stream().map(i -> Spans.of(records.get(i).getKey())).toList();
           Iterator<List<Version>> found =
-              new Lookups(gateway).records(viewAt.apply(stop), spans, true, deadline).iterator();
+              lookups.records(viewAt.apply(stop), spans, true, deadline).iterator();
           for (int i : indexes) {
             List<Version> stored = found.next();
             if (stored.isEmpty()) {

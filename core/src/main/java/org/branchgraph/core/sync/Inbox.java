@@ -30,7 +30,7 @@ import org.branchgraph.core.view.View;
 /** Takes chunks in: into their run's layer if it has one, and else into a spool. */
 final class Inbox {
   private static final int CHUNKS_MAX = 1024;
-  private static final int CHUNKS_AT_ONCE = 32;
+  private static final int CHUNKS_AT_ONCE = 128;
   private static final long CARGO_BYTES_AT_ONCE = 16 << 20;
 
   /** The stamp of every record in a spool. */
@@ -42,9 +42,11 @@ final class Inbox {
   record Stored(Arrival arrival, ChunkReceipt receipt) {}
 
   private final Gateway gateway;
+  private final Lookups lookups;
 
   Inbox(Gateway gateway) {
     this.gateway = gateway;
+    lookups = new Lookups(gateway);
   }
 
   ApplyResult apply(String origin, ApplyRequest request, Deadline deadline) {
@@ -108,8 +110,7 @@ final class Inbox {
                 new Layer(
                     arrival.delivery().getSpool(), SPOOL_STAMP, spooled.getSettledAt(), true)));
     Span span = Spans.of(Keys.content(Runs.fingerprint(spooled.getSpan())));
-    List<Version> found =
-        new Lookups(gateway).records(spool, List.of(span), true, deadline).getFirst();
+    List<Version> found = lookups.records(spool, List.of(span), true, deadline).getFirst();
     if (found.isEmpty()) {
       throw NOT_FOUND.because("a chunk that was waiting has been lost; apply its set again");
     }
@@ -148,7 +149,8 @@ final class Inbox {
         gateway.lane().offload(() -> ChunkFormat.unpack(parcel.chunk(), parcel.label())).await();
     ChunkReceipt receipt =
         writable
-            ? new RunWriter(gateway, arrival.catalog(), delivery).write(span, cargo, deadline)
+            ? new RunWriter(gateway, lookups, arrival.catalog(), delivery)
+                .write(span, cargo, deadline)
             : spool(delivery, parcel, deadline);
     return Optional.of(new Stored(arrival, receipt));
   }

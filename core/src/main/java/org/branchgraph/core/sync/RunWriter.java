@@ -57,7 +57,7 @@ final class RunWriter {
   private final LayerWriter writer;
 
   /** The delivery must be the one that may write its layer, in this version of the catalog. */
-  RunWriter(Gateway gateway, CatalogView catalog, Delivery delivery) {
+  RunWriter(Gateway gateway, Lookups lookups, CatalogView catalog, Delivery delivery) {
     this.gateway = gateway;
     this.delivery = delivery;
     run = delivery.getRun();
@@ -65,7 +65,7 @@ final class RunWriter {
     published = branch.getPublishedCount() == 0 ? 0 : Snapshots.lastPublished(branch);
     inherited = Snapshots.inherited(catalog, branch);
     base = published == 0 ? inherited : Snapshots.view(catalog, branch, published);
-    lookups = new Lookups(gateway);
+    this.lookups = lookups;
     writer = new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch());
   }
 
@@ -78,13 +78,15 @@ final class RunWriter {
     List<Version> records = cargo.getRecordsList();
     if (!records.isEmpty()) {
       long settled = writer.put(records, deadline);
-      List<Trail> held = trails(readBack(span, records, settled, deadline), deadline);
+      List<Trail> held = withBases(readBack(span, records, settled, deadline), deadline);
       List<Trail.HashStep> steps = gateway.lane().offload(() -> Trail.hashSteps(held)).await();
       if (!Lists.transform(steps, step -> step.amount().toBytes())
           .equals(cargo.getHashStepsList())) {
         throw mismatch(deadline);
       }
-      storeHashes(steps.stream().filter(step -> !isCut(span, step.anyKey())).toList(), deadline);
+      List<Trail.HashStep> whole =
+          steps.stream().filter(step -> !isCut(span, step.last().key())).toList();
+      writer.put(hashes(whole), deadline);
     }
     return ChunkReceipt.newBuilder()
         .setSpan(span)
@@ -112,8 +114,8 @@ final class RunWriter {
     List<Trail.HashStep> steps = new ArrayList<>();
     Parallel.map(gateway.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
         .forEach(steps::addAll);
-    steps.sort(Comparator.comparing(Trail.HashStep::anyKey, Spans.ORDER));
-    storeHashes(steps, deadline);
+    steps.sort(Comparator.comparing(step -> step.last().key(), Spans.ORDER));
+    writer.put(hashes(steps), deadline);
   }
 
   /**
@@ -151,55 +153,86 @@ final class RunWriter {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
       Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
-      trails(Pages.versions(page), deadline).forEach(trail -> trail.addTo(amounts));
+      withBases(Trail.of(Pages.versions(page)), deadline).forEach(trail -> trail.addTo(amounts));
       span = Spans.after(span, page);
     }
+    ByteString key = Keys.ownerHash(Keys.header(id));
+    Trail hash = new Trail(key, lookups.values(base, List.of(key), deadline).getFirst(), List.of());
     List<Trail.HashStep> steps = new ArrayList<>();
-    amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(Keys.header(id), stop, sum)));
+    amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(hash, stop, sum)));
     return steps;
   }
 
-  private void storeHashes(List<Trail.HashStep> steps, Deadline deadline) {
-    List<ByteString> keys = steps.stream().map(step -> Keys.ownerHash(step.anyKey())).toList();
-    List<@Nullable ByteString> stored = lookups.values(base, keys, deadline);
+  /** The last trail of each step's owner must be that of its hash. */
+  private static List<Version> hashes(List<Trail.HashStep> steps) {
     List<Version> hashes = new ArrayList<>(steps.size());
     Sum hash = Sum.ZERO;
-    for (int i = 0; i < steps.size(); i++) {
-      boolean sameOwner = i > 0 && keys.get(i).equals(keys.get(i - 1));
-      hash = (sameOwner ? hash : Sum.parse(stored.get(i))).plus(steps.get(i).amount());
-      Version.Builder version =
-          Version.newBuilder().setKey(keys.get(i)).setStamp(steps.get(i).stamp());
+    for (Trail.HashStep step : steps) {
+      ByteString key = step.last().key();
+      boolean sameOwner = !hashes.isEmpty() && hashes.getLast().getKey().equals(key);
+      hash = (sameOwner ? hash : Sum.parse(step.last().before())).plus(step.amount());
+      Version.Builder version = Version.newBuilder().setKey(key).setStamp(step.stamp());
       hashes.add((hash.equals(Sum.ZERO) ? version : version.setValue(hash.toBytes())).build());
     }
-    writer.put(hashes, deadline);
+    return hashes;
   }
 
-  /** A new layer holds nothing but this run, so one scan does for all the keys. */
-  private List<Version> readBack(Span span, List<Version> sent, long settled, Deadline deadline) {
+  /**
+   * The trails of the owned records, each owner's followed by that of its hash, which lies a few
+   * steps on. A new layer holds nothing but this run, so one scan does for all the keys.
+   */
+  private List<Trail> readBack(Span span, List<Version> sent, long settled, Deadline deadline) {
     List<Span> spans =
-        isFounding() ? List.of(Bounds.records(span)) : Lists.transform(ownedKeys(sent), Spans::of);
-    return lookups.versions(unpublished(settled, Runs.stamp(run)), spans, deadline).stream()
-        .flatMap(List::stream)
-        .filter(each -> Keys.part(each.getKey()).isOwned())
-        .filter(
-            each ->
-                Keys.part(each.getKey()) != Part.CONTENT
-                    || each.getStamp() <= published
-                    || Spans.contains(span, Bounds.of(each)))
-        .toList();
+        isFounding()
+            ? List.of(Bounds.records(span))
+            : Lists.transform(ownedKeysAndHashes(sent), Spans::of);
+    ReadRequest.Builder request = history(settled, Runs.stamp(run));
+    if (!isFounding()) {
+      request.addStops(published).addAllStops(run.getStopsList());
+    }
+    List<Version> versions = new ArrayList<>(spans.size());
+    for (List<Version> found : lookups.versions(request.build(), spans, deadline)) {
+      for (Version version : found) {
+        if (counts(version, span)) {
+          versions.add(version);
+        }
+      }
+    }
+    return withHashes(Trail.of(versions));
+  }
+
+  private boolean counts(Version version, Span span) {
+    Part part = Keys.part(version.getKey());
+    return part == Part.CONTENT
+        ? version.getStamp() <= published || Spans.contains(span, Bounds.of(version))
+        : part.isOwned() || part == Part.OWNER_HASH;
+  }
+
+  /** Gives an empty trail to each owner's hash that the layer has no version of. */
+  private static List<Trail> withHashes(List<Trail> trails) {
+    List<Trail> all = new ArrayList<>(2 * trails.size());
+    for (int i = 0; i < trails.size(); i++) {
+      ByteString key = trails.get(i).key();
+      all.add(trails.get(i));
+      if (Keys.part(key) != Part.OWNER_HASH
+          && (i + 1 == trails.size() || !Keys.sameEntity(key, trails.get(i + 1).key()))) {
+        all.add(new Trail(Keys.ownerHash(key), null, List.of()));
+      }
+    }
+    return all;
   }
 
   /** Tells the run's versions from those that they supersede, and looks up the inherited ones. */
-  private List<Trail> trails(List<Version> versions, Deadline deadline) {
-    List<Trail> trails = new ArrayList<>(Trail.of(versions));
+  private List<Trail> withBases(List<Trail> read, Deadline deadline) {
+    List<Trail> trails = new ArrayList<>(read);
     List<Integer> unknown = new ArrayList<>();
     for (int i = 0; i < trails.size(); i++) {
       List<Version> all = trails.get(i).versions();
-      if (all.getFirst().getStamp() > published) {
-        unknown.add(i);
-      } else {
+      if (!all.isEmpty() && all.getFirst().getStamp() <= published) {
         ByteString before = Change.valueOf(all.getFirst());
         trails.set(i, new Trail(trails.get(i).key(), before, all.subList(1, all.size())));
+      } else if (!inherited.layers().isEmpty()) {
+        unknown.add(i);
       }
     }
     List<ByteString> keys = unknown.stream().map(i -> trails.get(i).key()).toList();
@@ -212,12 +245,13 @@ final class RunWriter {
 
   /** Reads the versions above the published stamp, each record's followed by its published one. */
   private ReadRequest unpublished(long settled, long until) {
+    return history(settled, until).setSince(published).setSuperseded(true).build();
+  }
+
+  private ReadRequest.Builder history(long settled, long until) {
     return new Layer(branch.getId(), until, settled, true)
         .request(List.of(), 0, false)
-        .setSince(published)
-        .setHistory(true)
-        .setSuperseded(true)
-        .build();
+        .setHistory(true);
   }
 
   private Page readPage(ReadRequest request, Span span, Deadline deadline) {
@@ -236,13 +270,19 @@ final class RunWriter {
         || (Bounds.cutsOwner(span.getTo()) && Keys.sameEntity(key, span.getTo()));
   }
 
-  private static List<ByteString> ownedKeys(List<Version> records) {
-    List<ByteString> keys = new ArrayList<>(records.size());
+  private static List<ByteString> ownedKeysAndHashes(List<Version> records) {
+    List<ByteString> keys = new ArrayList<>(2 * records.size());
     for (Version record : records) {
       ByteString key = record.getKey();
       if (Keys.part(key).isOwned() && (keys.isEmpty() || !keys.getLast().equals(key))) {
+        if (!keys.isEmpty() && !Keys.sameEntity(key, keys.getLast())) {
+          keys.add(Keys.ownerHash(keys.getLast()));
+        }
         keys.add(key);
       }
+    }
+    if (!keys.isEmpty()) {
+      keys.add(Keys.ownerHash(keys.getLast()));
     }
     return keys;
   }

@@ -13,6 +13,7 @@ import org.branchgraph.api.SettleResult;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -208,7 +209,9 @@ final class Settler {
   private void copy(Copies.Held owing, Arrival arrival) {
     RunWriter writer = writer(arrival);
     View state = Snapshots.view(catalog, owing.branch(), owing.last());
-    Cutter cutter = new Cutter(gateway, writer.base(), List.of(owing.last()), stop -> state);
+    Cutter cutter =
+        new Cutter(
+            gateway, new Lookups(gateway), writer.base(), List.of(owing.last()), stop -> state);
     List<Span> missing = new ArrayList<>(arrival.missing());
     List<Optional<Inbox.Stored>> stored = new ArrayList<>();
     while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {
@@ -228,7 +231,7 @@ final class Settler {
   }
 
   private RunWriter writer(Arrival arrival) {
-    return new RunWriter(gateway, arrival.catalog(), arrival.delivery());
+    return new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery());
   }
 
   /** Returns whether there was anything to book. */

@@ -4,7 +4,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.CutChunk;
@@ -22,6 +21,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
@@ -33,9 +33,17 @@ import org.branchgraph.core.view.View;
 /** The source's end of sync. It keeps nothing but pins. */
 final class Source {
   private static final int CHUNK_RECORDS_DEFAULT = 10_000;
-  private static final int PIECES_AT_ONCE = 8;
+  private static final int PIECES_AT_ONCE_MIN = 8;
+
+  /** A piece may turn out to take some megabytes, however small those before it were. */
+  private static final int PIECES_AT_ONCE_MAX =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), PIECES_AT_ONCE_MIN, 128);
+
+  private static final int CARGO_BYTES_AT_ONCE = 4 << 20;
   private static final int PIECES_MAX = 1024;
   private static final int REPLY_BYTES = 4 << 20;
+
+  private record Packed(CutChunk chunk, int cargoBytes) {}
 
   private final Gateway gateway;
   private final Snapshots snapshots;
@@ -105,19 +113,25 @@ final class Source {
     return snapshots.reading(read, deadline, catalog -> cut(catalog, pieces, records, deadline));
   }
 
+  /** The more pieces are cut side by side, the more look-ups in their parent they share. */
   private CutChunkList cut(
       CatalogView catalog, List<CutRequest.Piece> pieces, int records, Deadline deadline) {
     CutChunkList.Builder reply = CutChunkList.newBuilder();
+    Lookups lookups = new Lookups(gateway);
     long bytes = 0;
-    for (List<CutRequest.Piece> some : Lists.partition(pieces, PIECES_AT_ONCE)) {
-      for (CutChunk chunk :
+    long cargoBytes = 0;
+    for (int done = 0; done < pieces.size(); done = reply.getChunksCount()) {
+      long fitting = (long) done * CARGO_BYTES_AT_ONCE / (cargoBytes + 1);
+      int width = Math.clamp(fitting, PIECES_AT_ONCE_MIN, PIECES_AT_ONCE_MAX);
+      for (Packed packed :
           Parallel.map(
               gateway.lane(),
-              some,
-              PIECES_AT_ONCE,
-              each -> cut(catalog, each, records, deadline))) {
-        reply.addChunks(chunk);
-        bytes += chunk.getChunk().size();
+              pieces.subList(done, Math.min(pieces.size(), done + width)),
+              width,
+              each -> cut(catalog, lookups, each, records, deadline))) {
+        reply.addChunks(packed.chunk());
+        bytes += packed.chunk().getChunk().size();
+        cargoBytes += packed.cargoBytes();
         if (bytes >= REPLY_BYTES) {
           return reply.build();
         }
@@ -126,8 +140,12 @@ final class Source {
     return reply.build();
   }
 
-  private CutChunk cut(
-      CatalogView catalog, CutRequest.Piece piece, int records, Deadline deadline) {
+  private Packed cut(
+      CatalogView catalog,
+      Lookups lookups,
+      CutRequest.Piece piece,
+      int records,
+      Deadline deadline) {
     Run run = piece.getRun();
     Branch branch = branch(catalog, run.getBranch());
     View base =
@@ -136,7 +154,12 @@ final class Source {
             : Delta.NOTHING;
     Span span = Bounds.span(piece.getRange());
     Cutter.Cut cut =
-        new Cutter(gateway, base, run.getStopsList(), stop -> Snapshots.view(catalog, branch, stop))
+        new Cutter(
+                gateway,
+                lookups,
+                base,
+                run.getStopsList(),
+                stop -> Snapshots.view(catalog, branch, stop))
             .cut(span, records, deadline);
     CutChunk.Builder chunk =
         CutChunk.newBuilder()
@@ -149,7 +172,7 @@ final class Source {
     if (!cut.span().equals(span)) {
       chunk.setRest(piece.getRange().toBuilder().setFrom(cut.span().getTo()));
     }
-    return chunk.build();
+    return new Packed(chunk.build(), cut.cargo().getSerializedSize());
   }
 
   private static Branch branch(CatalogView catalog, SourceBranch identity) {

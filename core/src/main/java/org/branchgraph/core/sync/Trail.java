@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One record through a run: its value at the base, and its versions, oldest first. */
 record Trail(ByteString key, @Nullable ByteString before, List<Version> versions) {
-  /** How far an owner's records at one stop move its hash. */
-  record HashStep(ByteString anyKey, long stamp, Sum amount) {}
+  /** How far an owner's records, whose trails end with that one, move its hash at one stop. */
+  record HashStep(Trail last, long stamp, Sum amount) {}
 
   /** Groups versions that are in key order, in any order of stamps, with no base values. */
   static List<Trail> of(List<Version> versions) {
@@ -40,10 +40,10 @@ record Trail(ByteString key, @Nullable ByteString before, List<Version> versions
     List<HashStep> steps = new ArrayList<>();
     SortedMap<Long, Sum> amounts = new TreeMap<>();
     for (int i = 0; i < trails.size(); i++) {
-      ByteString key = trails.get(i).key();
-      trails.get(i).addTo(amounts);
-      if (i + 1 == trails.size() || !Keys.sameEntity(key, trails.get(i + 1).key())) {
-        amounts.forEach((stamp, amount) -> steps.add(new HashStep(key, stamp, amount)));
+      Trail trail = trails.get(i);
+      trail.addTo(amounts);
+      if (i + 1 == trails.size() || !Keys.sameEntity(trail.key(), trails.get(i + 1).key())) {
+        amounts.forEach((stamp, amount) -> steps.add(new HashStep(trail, stamp, amount)));
         amounts.clear();
       }
     }
