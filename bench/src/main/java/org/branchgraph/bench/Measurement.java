@@ -14,14 +14,8 @@ import org.branchgraph.client.Database;
 /** Finds the load to offer, if the workload leaves that open, and measures at it. */
 final class Measurement {
   private static final int WARMUP_CLIENTS = 1024;
-  private static final int WARMUP_ROUNDS_MAX = 6;
-  private static final double WARMUP_GAIN_MIN = 1.05;
-  private static final double FIRST_TRIAL_SHARE = 0.7;
-  private static final double TRIAL_SECONDS_MAX = 4;
+  private static final double TRIAL_SECONDS_MAX = 3;
   private static final double CLEARING_SECONDS_MAX = 25;
-  private static final int ATTEMPTS_MAX = 6;
-  private static final double STEP_DOWN = 0.8;
-  private static final double SMALL_STEP_DOWN = 0.9;
   private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int QUIET_FORKS = 20;
 
@@ -72,70 +66,69 @@ final class Measurement {
     if (commitsPerSecond != null) {
       return measure(forks.get(), new Traffic.Open(commitsPerSecond / commitShare, false));
     }
-    double rate = search(forks.get());
+    double estimate = estimate(forks.get());
     List<String> stepDowns = new ArrayList<>();
     // A kill is expected to break the limits, so it is no reason to step down.
-    int attempts = workload.killNodeAtSecond() == null ? ATTEMPTS_MAX : 1;
-    for (int attempt = 1; ; attempt++) {
-      boolean last = attempt == attempts;
-      Outcome outcome = measure(forks.get(), new Traffic.Open(rate, !last));
-      List<String> misses = outcome.tally.misses();
-      if (last || misses.isEmpty()) {
-        result.put("offered_commits_per_second", rate * commitShare);
-        result.put("step_downs", stepDowns);
+    Outcome outcome =
+        workload.killNodeAtSecond() == null
+            ? approach(estimate, forks, stepDowns)
+            : attempt(forks.get(), estimate, false);
+    result.put("step_downs", stepDowns);
+    return outcome;
+  }
+
+  private Outcome approach(double estimate, Supplier<Scenarios> forks, List<String> stepDowns) {
+    var approach = new Approach(estimate);
+    while (true) {
+      double rate = approach.rate();
+      Outcome outcome = attempt(forks.get(), rate, !approach.isLast());
+      Tally tally = outcome.tally;
+      if (approach.isLast() || (tally.misses().isEmpty() && !approach.risesAfterHolding())) {
         return outcome;
       }
-      stepDowns.add(describe(rate) + ": " + String.join(", ", misses));
-      progress.accept("The limits were missed at " + stepDowns.getLast() + ". Stepping down.");
+      progress.accept(verdict(rate, tally));
+      if (!tally.misses().isEmpty()) {
+        stepDowns.add(verdict(rate, tally));
+        // By the counts, on which all processes agree, and not by a clock.
+        approach.missed(tally.perSecond(Sum.ANSWERED) / rate);
+      }
       discard(outcome.scenarios);
-      rate *= outcome.tally.isNearLimits() ? SMALL_STEP_DOWN : STEP_DOWN;
     }
   }
 
-  private double search(Scenarios scenarios) {
+  private Outcome attempt(Scenarios scenarios, double rate, boolean stopsWhenLost) {
+    result.put("offered_commits_per_second", rate * workload.mix().commitShare());
+    return measure(scenarios, new Traffic.Open(rate, stopsWhenLost));
+  }
+
+  private double estimate(Scenarios scenarios) {
     var audit = new Audit(observer, scenarios, findings);
     var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
-    double trialSeconds = Math.min(TRIAL_SECONDS_MAX, workload.seconds());
+    double seconds = Math.min(TRIAL_SECONDS_MAX, workload.seconds());
     progress.accept("Warming up, then searching for the highest rate within the limits");
-    double guess = FIRST_TRIAL_SHARE * warmUp(traffic, trialSeconds);
-    double rate = RateSearch.highest(guess, offered -> sustains(traffic, offered, trialSeconds));
+    var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());
+    double guess =
+        traffic
+            .run(crowd, workload.warmupSeconds(), seconds, counted -> {})
+            .perSecond(Sum.ANSWERED);
+    progress.accept("  " + describe(guess) + " with " + crowd.clients() + " clients");
+    double rate = RateSearch.estimate(guess, offered -> sustains(traffic, offered, seconds));
     check(scenarios, audit);
     discard(scenarios);
     return rate;
   }
 
-  /**
-   * Saturates the cluster until it stops getting faster, and returns the rate reached. A search
-   * that began while the nodes were still compiling would never come back to the rates that failed
-   * then.
-   */
-  private double warmUp(Traffic traffic, double trialSeconds) {
-    var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());
-    double best = 0;
-    for (int round = 0; round < WARMUP_ROUNDS_MAX; round++) {
-      Tally tally = traffic.run(crowd, workload.warmupSeconds() / 2, trialSeconds, counted -> {});
-      double rate = tally.perSecond(Sum.ANSWERED);
-      progress.accept("  " + describe(rate) + " with " + crowd.clients() + " clients");
-      if (rate < best * WARMUP_GAIN_MIN) {
-        return Math.max(best, rate);
-      }
-      best = rate;
-    }
-    return best;
+  private boolean sustains(Traffic traffic, double rate, double seconds) {
+    Tally tally = traffic.run(new Traffic.Open(rate, true), seconds / 4, seconds, counted -> {});
+    progress.accept("  " + verdict(rate, tally));
+    return tally.misses().isEmpty();
   }
 
-  /** One pause can spoil so short a trial, so a rate that fails gets a second one. */
-  private boolean sustains(Traffic traffic, double rate, double seconds) {
-    for (int trial = 0; trial < 2; trial++) {
-      Tally tally = traffic.run(new Traffic.Open(rate, true), seconds / 4, seconds, counted -> {});
-      List<String> misses = tally.misses();
-      String verdict = misses.isEmpty() ? "within the limits" : String.join(", ", misses);
-      progress.accept("  " + describe(rate) + ": " + verdict);
-      if (misses.isEmpty()) {
-        return true;
-      }
-    }
-    return false;
+  private String verdict(double rate, Tally tally) {
+    List<String> misses = tally.misses();
+    return describe(rate)
+        + ": "
+        + (misses.isEmpty() ? "within the limits" : String.join(", ", misses));
   }
 
   private Outcome measure(Scenarios scenarios, Traffic.Load load) {

@@ -188,12 +188,6 @@ final class Tally {
             .anyMatch(kind -> slow.get(kind.ordinal()) > 0.011 * expected.applyAsDouble(kind) + 10);
   }
 
-  /** Whether nothing was refused, and no p99 is over twice its limit. */
-  boolean isNearLimits() {
-    return get(Sum.REFUSED) == 0
-        && LIMITED.stream().allMatch(kind -> millis(kind, 99) * 1e6 <= 2 * LATENCY_LIMIT_NANOS);
-  }
-
   /** The limits that the period missed, in words. */
   List<String> misses() {
     List<String> misses = new ArrayList<>();

@@ -27,11 +27,4 @@ class TallyTest {
     tally.refused(0, "busy");
     assertThat(tally.misses()).containsExactly("strong p99 60 ms", "1 refused (busy)");
   }
-
-  @Test
-  void theSearchEndsJustBelowTheLimitFromEitherSide() {
-    assertThat(RateSearch.highest(100, rate -> rate <= 5_000)).isBetween(4_600.0, 5_000.0);
-    assertThat(RateSearch.highest(90_000, rate -> rate <= 5_000)).isBetween(4_600.0, 5_000.0);
-    assertThat(RateSearch.highest(100, rate -> false)).isEqualTo(RateSearch.RATE_MIN);
-  }
 }

@@ -53,9 +53,9 @@ public final class Database implements AutoCloseable {
   private Database(Config config) {
     this.config = config;
     this.timeoutNanos = config.timeout().toNanos();
-    // Each further thread makes all of them wake more often for less work.
+    // Making a call takes about a third of the work of sending it and reading its answer.
     int cores = Runtime.getRuntime().availableProcessors();
-    int threads = Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
+    int threads = Math.min(Math.max(1, cores * 3 / 4), config.nodes().size() * config.streams());
     var factory = new DefaultThreadFactory(Nodes.THREADS, true);
     this.loops = Stream.generate(() -> new Loop(factory)).limit(threads).toList();
     this.pools =
