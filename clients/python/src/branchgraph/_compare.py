@@ -1,5 +1,6 @@
 """Questions about whole snapshots: digests, differences, merges, histories and tables."""
 
+import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime, timezone
@@ -11,7 +12,7 @@ from branchgraph._nodes import Nodes
 from branchgraph._values import Link, decode_link, decode_props
 from branchgraph.v1 import compare_pb2, merge_pb2
 
-_MERGE_TIMEOUT = 3600.0  # A merge is one commit of any size.
+_MERGE_TIMEOUT = 120.0  # For each call; a long merge takes many.
 _SIDES = {
     None: merge_pb2.MergeRequest.NEITHER,
     "source": merge_pb2.MergeRequest.SOURCE,
@@ -156,10 +157,17 @@ def merge(nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: b
     if prefer not in (None, "source", "target"):
         raise _values.refusal("prefer", prefer, "'source' or 'target'")
     request = merge_pb2.MergeRequest(
-        source=source, target=target, prefer=_SIDES[prefer], dry_run=bool(dry_run)
+        source=source,
+        target=target,
+        prefer=_SIDES[prefer],
+        dry_run=bool(dry_run),
+        request_id=secrets.randbits(64),
     )
     timeout = max(nodes.config.timeout, _MERGE_TIMEOUT)
-    reply = nodes.call("Merges/Merge", request, merge_pb2.MergeResult, timeout)
+    while True:
+        reply = nodes.call("Merges/Merge", request, merge_pb2.MergeResult, timeout)
+        if not reply.HasField("progress"):
+            break
     conflicts = [
         {field.name: getattr(conflict, field.name) for field in conflict.DESCRIPTOR.fields}
         for conflict in reply.conflicts

@@ -1,14 +1,15 @@
 package org.branchgraph.cli;
 
 import java.io.IOException;
-import java.time.Duration;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
-import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.client.Database;
+import org.branchgraph.pump.Merger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,8 +18,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "merge", description = "Merge a branch's changes into another, in one commit.")
 final class MergeCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
-
   private record Conflict(
       String kind, String id, String name, String base, String source, String target) {}
 
@@ -59,9 +58,10 @@ final class MergeCommand implements Callable<Integer> {
             .setTarget(target)
             .setPrefer(side())
             .setDryRun(dryRun)
+            .setRequestId(new SecureRandom().nextLong())
             .build();
     try (Database db = client.connect()) {
-      MergeResult result = db.call(MergesGrpc.getMergeMethod(), request, PATIENCE);
+      MergeResult result = Merger.merge(db::call, request, this::show);
       boolean stopped = result.getConflictCount() > 0 && prefer == null;
       List<Conflict> conflicts =
           result.getConflictsList().stream().map(MergeCommand::conflict).toList();
@@ -75,6 +75,16 @@ final class MergeCommand implements Callable<Integer> {
           table(conflicts) + summary(result, stopped));
       return stopped ? 1 : 0;
     }
+  }
+
+  private void show(MergeProgress progress) {
+    int percent = (int) (100 * progress.getShare());
+    output.progress(
+        switch (progress.getPhase()) {
+          case COMPARING -> "comparing: " + percent + "%";
+          case WRITING -> "writing to " + target + ": " + percent + "%";
+          case WAITING, UNRECOGNIZED -> "waiting for its turn";
+        });
   }
 
   private MergeRequest.Side side() {

@@ -2,10 +2,8 @@ package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
@@ -24,7 +22,10 @@ final class Conflicts {
   private static final String ABSENT = "(none)";
 
   private final MergeResult.Builder result = MergeResult.newBuilder();
-  private final Set<String> entities = new HashSet<>();
+
+  boolean any() {
+    return result.getConflictCount() > 0;
+  }
 
   /** With the conflicts filled in. */
   MergeResult.Builder result() {
@@ -33,16 +34,14 @@ final class Conflicts {
 
   /** One side has deleted the entity, and the other has changed it or its links. */
   void entity(String id, boolean deletedInSource, String otherSide) {
-    if (entities.add(id)) {
-      add(
-          "entity",
-          id,
-          "",
-          List.of(
-              "exists",
-              deletedInSource ? "deleted" : otherSide,
-              deletedInSource ? otherSide : "deleted"));
-    }
+    add(
+        "entity",
+        id,
+        "",
+        List.of(
+            "exists",
+            deletedInSource ? "deleted" : otherSide,
+            deletedInSource ? otherSide : "deleted"));
   }
 
   void type(String id, List<EntityState> sides) {

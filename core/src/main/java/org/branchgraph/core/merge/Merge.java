@@ -1,173 +1,145 @@
 package org.branchgraph.core.merge;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.branchgraph.api.Edit;
+import java.util.function.Supplier;
 import org.branchgraph.api.EntityChange;
-import org.branchgraph.api.EntityState;
-import org.branchgraph.api.LinkChange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
-import org.branchgraph.api.Value;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
-import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
-/** One merge, from a snapshot of the source into the target as it is when the merge commits. */
+/** Works out one merge, from a snapshot of the source into one of the target. */
 final class Merge {
-  private static final int SPANS_PER_READ = 2000;
+  private static final int PAGE_RECORDS_MAX = 2500;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  /** A small change can bring a large entity with it, so pages start small. */
+  private static final int FIRST_PAGE_RECORDS = 64;
 
   private final Gateway gateway;
   private final MergeRequest request;
   private final Snapshot from;
-  private final View sourceView;
-  private final Side source;
-  private final Deadline deadline;
+  private final Supplier<Deadline> deadline;
+  private final Side target;
+  private final Conflicts conflicts = new Conflicts();
+  private boolean sourceHasChanges;
+  private long hashesDone;
+  private @Nullable MergeResult earlier;
 
-  /** Kept, since a busy target may make the transaction run several times. */
-  private @Nullable Proposal proposal;
-
-  private boolean marked;
-
-  Merge(Gateway gateway, MergeRequest request, Snapshot from, Deadline deadline) {
+  /** Each read may take until the next deadline that is supplied. */
+  Merge(
+      Gateway gateway,
+      MergeRequest request,
+      Snapshot from,
+      Side target,
+      Supplier<Deadline> deadline) {
     this.gateway = gateway;
     this.request = request;
     this.from = from;
+    this.target = target;
     this.deadline = deadline;
-    View view = Snapshots.view(gateway.catalog().view(), from);
-    sourceView = view;
-    source = (spans, content) -> new Lookups(gateway).records(view, spans, content, deadline);
   }
 
-  /** Whether the last attempt made this snapshot the base of later merges. */
-  boolean isMarked() {
-    return marked;
+  /** Whether this request has been merged before, so that the result has its stamp already. */
+  boolean isRepeat() {
+    return earlier != null;
   }
 
-  MergeResult attempt(Transaction tx) {
-    marked = false;
-    Side target = (spans, content) -> readAll(tx, spans, content);
-    List<List<Version>> inTarget = target.read(MergeBase.markersOf(sourceView), false);
-    Proposal changes = proposal(base(tx, inTarget));
-    Conflicts conflicts = new Conflicts();
-    boolean sourceWins = request.getPrefer() == MergeRequest.Side.SOURCE;
-    ThreeWay.Outcome outcome =
-        new ThreeWay(changes, source, target, sourceWins, conflicts).decide();
+  boolean isStopped() {
+    return conflicts.any() && request.getPrefer() == MergeRequest.Side.NEITHER;
+  }
+
+  /** Whether the outcome is to be committed. */
+  boolean isWanted() {
+    return !isRepeat() && !isStopped() && !request.getDryRun();
+  }
+
+  /** Whether committing makes the source's snapshot the base of later merges. */
+  boolean marks() {
+    return isWanted() && sourceHasChanges;
+  }
+
+  float shareDone() {
+    return (float) hashesDone / Spans.HASHES;
+  }
+
+  /**
+   * Returns the result, which has no stamp unless it is a repeat.
+   *
+   * @param targetView asked for once the target has been read
+   * @param fibers how many may read the target at once
+   */
+  MergeResult decide(Supplier<View> targetView, int fibers, Outcome outcome) {
+    View source = Snapshots.view(gateway.catalog().view(), from);
+    List<Span> markers = MergeBase.markersOf(source);
+    List<List<Version>> inTarget = target.read(markers);
+    Receipts receipts = new Receipts(target, from.getBranch());
+    earlier = receipts.find(request.getRequestId());
+    if (earlier != null) {
+      return earlier;
+    }
+    markers.forEach(marker -> outcome.keep(marker.getFrom()));
+    View base = base(source, targetView.get(), inTarget);
+    Sides sides = new Sides(side(base), side(source), target, request.getPrefer());
+    ThreeWay threeWay = new ThreeWay(sides, conflicts, outcome);
+    List<Snapshot> read = new ArrayList<>(List.of(from));
+    if (!base.layers().isEmpty()) {
+      read.add(Snapshots.of(base.top().id(), base.stamp()));
+    }
+    Difference difference = new Difference(gateway, base, source);
+    Parallel.forEach(
+        gateway.lane(), Slices.of(fibers), fibers, span -> decide(difference, span, threeWay));
+    new Snapshots(gateway).reading(read, deadline.get(), catalog -> catalog);
+
     MergeResult.Builder result = conflicts.result();
-    if (result.getConflictCount() > 0 && request.getPrefer() == MergeRequest.Side.NEITHER) {
-      return result.build();
+    if (!isStopped()) {
+      result.setEntities(threeWay.entities()).setLinks(threeWay.links());
     }
-    Proposal.requireWithinLimits(
-        outcome.entities().size() + outcome.links().size(),
-        outcome.entities().stream()
-            .filter(Merge::needsContent)
-            .mapToLong(entity -> entity.getAfter().getContentSize())
-            .sum());
-    result.setEntities(outcome.entities().size()).setLinks(outcome.links().size());
-    if (request.getDryRun()) {
-      return result.build();
-    } else if (!changes.isEmpty()) {
-      write(tx, outcome);
-      MergeBase.markers(sourceView, changes.base(), inTarget).forEach(tx::write);
-      marked = true;
+    if (marks()) {
+      MergeBase.markers(source, base, inTarget).forEach(outcome::write);
+      receipts
+          .issue(request.getRequestId(), result.build(), gateway.clock().now())
+          .forEach(outcome::write);
     }
-    return result.setStamp(tx.commit()).build();
+    return result.build();
   }
 
-  private View base(Transaction tx, List<List<Version>> inTarget) {
-    CatalogView catalog = gateway.catalog().view();
-    View targetView = Snapshots.view(catalog, tx.branch(), tx.snapshot());
-    List<List<Version>> inSource = source.read(MergeBase.markersOf(targetView), false);
+  private void decide(Difference difference, Span whole, ThreeWay threeWay) {
+    int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
+    int records = Math.min(FIRST_PAGE_RECORDS, most);
+    for (Span span = whole; span != null; ) {
+      Difference.Slice changes = difference.page(span, records, deadline.get());
+      sourceHasChanges |= !changes.entities().isEmpty() || !changes.links().isEmpty();
+      threeWay.decide(changes);
+      long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
+      records =
+          Math.clamp(Math.min(4L * records, (long) records * PAGE_BYTES / (bytes + 1)), 1, most);
+      Page page = Page.newBuilder().setResume(changes.resume()).build();
+      hashesDone += Slices.hashes(Spans.covered(span, page));
+      span = Spans.after(span, page);
+    }
+  }
+
+  private View base(View source, View targetView, List<List<Version>> inTarget) {
+    List<List<Version>> inSource = side(source).read(MergeBase.markersOf(targetView));
     // A marker is written after its pin, which this node's copy of the catalog may not have yet.
-    catalog = gateway.catalog().refresh(deadline);
-    return MergeBase.find(catalog, sourceView, inSource, targetView, inTarget);
+    CatalogView catalog = gateway.catalog().refresh(deadline.get());
+    return MergeBase.find(catalog, source, inSource, targetView, inTarget);
   }
 
-  private Proposal proposal(View base) {
-    if (proposal == null || !proposal.base().equals(base)) {
-      List<Snapshot> read = new ArrayList<>(List.of(from));
-      if (!base.layers().isEmpty()) {
-        read.add(Snapshots.of(base.top().id(), base.stamp()));
-      }
-      proposal =
-          new Snapshots(gateway)
-              .reading(
-                  read, deadline, unused -> Proposal.read(gateway, base, sourceView, deadline));
-    }
-    return proposal;
-  }
-
-  /** In an order in which no link ever lacks an end. */
-  private void write(Transaction tx, ThreeWay.Outcome outcome) {
-    List<EntityChange> withContent =
-        outcome.entities().stream().filter(Merge::needsContent).toList();
-    outcome.entities().stream().filter(EntityChange::hasAfter).forEach(each -> writeBody(tx, each));
-    List<Span> spans = Lists.transform(withContent, each -> Spans.of(Keys.content(each.getId())));
-    Iterator<List<Version>> contents = source.read(spans, true).iterator();
-    for (EntityChange entity : withContent) {
-      List<Version> found = contents.next();
-      tx.write(
-          found.isEmpty() ? Records.tombstone(Keys.content(entity.getId())) : found.getFirst());
-    }
-    for (Change change : outcome.links()) {
-      LinkChange link = Difference.link(change);
-      Edit.Builder edit = Edit.newBuilder();
-      tx.edit(
-          (link.hasAfter() ? edit.setLink(link.getAfter()) : edit.setUnlink(link.getBefore()))
-              .build());
-    }
-    outcome.entities().stream()
-        .filter(entity -> !entity.hasAfter())
-        .forEach(entity -> tx.edit(Edit.newBuilder().setDelete(entity.getId()).build()));
-  }
-
-  private static void writeBody(Transaction tx, EntityChange change) {
-    String id = change.getId();
-    EntityState after = change.getAfter();
-    if (!change.hasBefore() || !after.getType().equals(change.getBefore().getType())) {
-      tx.write(Records.header(id, after.getType(), after.getPropsList()));
-    }
-    if (change.hasBefore()) {
-      Map<String, Value> old = Records.byName(change.getBefore().getPropsList());
-      Map<String, Value> now = Records.byName(after.getPropsList());
-      for (String name : Sets.union(old.keySet(), now.keySet())) {
-        Value value = now.getOrDefault(name, Value.getDefaultInstance());
-        if (!Objects.equals(value, old.get(name))) {
-          tx.write(Records.of(Keys.prop(id, name), value));
-        }
-      }
-    }
-  }
-
-  private static boolean needsContent(EntityChange change) {
-    return change.hasAfter()
-        && !change.getAfter().getContentHash().equals(change.getBefore().getContentHash());
-  }
-
-  /** One read at a time, as a transaction demands. */
-  private static List<List<Version>> readAll(Transaction tx, List<Span> spans, boolean content) {
-    List<List<Version>> all = new ArrayList<>(spans.size());
-    for (List<Span> some : Lists.partition(spans, SPANS_PER_READ)) {
-      all.addAll(Lookups.toEnds(some, asked -> tx.read(asked, 0, content)));
-    }
-    return all;
+  private Side side(View view) {
+    return Side.of(gateway, view, deadline);
   }
 }

@@ -1,39 +1,37 @@
 package org.branchgraph.core.merge;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.common.base.Splitter;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
-import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.cluster.Duties;
-import org.branchgraph.core.compare.Retained;
-import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.transaction.Gateway;
 
-/** Serves merges, and keeps each merged snapshot pinned, as the base of the next merge. */
+/**
+ * Serves merges: a small one within the call, and a large one as a job that any node reports on.
+ */
 public final class MergeApi {
-  private static final String OWNER = "/merge/";
-  private static final long SWEEP_PERIOD_MILLIS = 60_000;
   private static final int WAITING_MAX = 64;
+  private static final long POLL_MILLIS = 25;
+  private static final long REPORT_MILLIS = 1000;
 
   private final Gateway gateway;
 
-  /** A merge is held in memory, so a lane runs one at a time. */
-  private final Gate gate = new Gate(1, WAITING_MAX);
+  /** These bound the memory that a lane's merges take. */
+  private final Gate smallMerges = new Gate(1, WAITING_MAX);
+
+  private final Gate largeMerges = Gate.oneAtATime();
 
   private MergeApi(Gateway gateway) {
     this.gateway = gateway;
@@ -43,30 +41,44 @@ public final class MergeApi {
     api.serve(MergesGrpc.getMergeMethod(), Caller.Role.WRITER, new MergeApi(gateway)::merge);
   }
 
-  /** Releases the bases of merges into branches that are gone. */
-  public static void registerJanitor(Gateway gateway, Duties duties) {
-    duties.every(
-        SWEEP_PERIOD_MILLIS,
-        () ->
-            gateway
-                .catalog()
-                .change(gateway.lane().deadline(SWEEP_PERIOD_MILLIS), MergeApi::releaseOrphans));
-  }
-
-  private static void releaseOrphans(Catalog.Update update) {
-    for (String key : update.unguarded().rows(Table.PINS, "").keySet()) {
-      if (Pins.isOwnedBy(key, OWNER)
-          && update.unguarded().branch(Integer.parseInt(Splitter.on('/').splitToList(key).get(2)))
-              == null) {
-        update.remove(Table.PINS, key);
-      }
-    }
-  }
-
   private MergeResult merge(Caller caller, MergeRequest request, Deadline deadline) {
-    Branch source = gateway.views().branch(request.getSource(), deadline);
+    if (request.getRequestId() != 0) {
+      return advance(caller, request, deadline);
+    }
+    // A caller that gives no id cannot ask again, so it is kept waiting.
+    MergeRequest named =
+        request.toBuilder().setRequestId(gateway.lane().random().nextLong()).build();
+    MergeResult result = advance(caller, named, deadline);
+    while (result.hasProgress()) {
+      if (deadline.millisLeft() < REPORT_MILLIS) {
+        throw OUTCOME_UNKNOWN.because("the merge is still under way; run it again to wait for it");
+      }
+      result = advance(caller, named, deadline);
+    }
+    return result;
+  }
+
+  private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
     Branch target = gateway.views().branch(request.getTarget(), deadline);
     caller.requireWriterOf(target);
+    CatalogView catalog = gateway.catalog().view();
+    Job job = Driver.jobOn(catalog, target.getId());
+    boolean begun = job != null && job.getRequestId() == request.getRequestId();
+    // A held target could not take a small merge either.
+    boolean held = job != null && job.getEpoch() != 0;
+    if (!begun && !held && Landing.endingOf(catalog, request.getRequestId()) == null) {
+      Branch source = gateway.views().branch(request.getSource(), deadline);
+      check(request, source, target);
+      Optional<MergeResult> result =
+          smallMerges.pass(deadline, () -> begin(request, source, target, deadline));
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+    return follow(request.getRequestId(), target.getId(), deadline.within(REPORT_MILLIS));
+  }
+
+  private static void check(MergeRequest request, Branch source, Branch target) {
     if (request.getPrefer() == MergeRequest.Side.UNRECOGNIZED) {
       throw INVALID_ARGUMENT.because("prefer the source, the target or neither");
     } else if (source.getId() == target.getId()) {
@@ -75,51 +87,59 @@ public final class MergeApi {
       throw INVALID_ARGUMENT.because(
           "'" + target.getName() + "' is a read-only mirror; fork it, and merge into the fork");
     }
-    return gate.pass(deadline, () -> merge(request, source, target, deadline));
   }
 
-  private MergeResult merge(MergeRequest request, Branch source, Branch target, Deadline deadline) {
-    Snapshot from =
-        new Snapshots(gateway).latest(List.of(source), deadline).getFirst().getSnapshot();
-    String pair = source.getId() + OWNER + target.getId() + "/";
-    String key = pair + HexFormat.of().toHexDigits(from.getStamp());
-    Merge merge = new Merge(gateway, request, from, deadline);
-    if (request.getDryRun()) {
-      return gateway.transactions().run(target.getId(), true, deadline, merge::attempt);
+  /** Empty if the merge is large. It has then been begun, unless the target has one under way. */
+  private Optional<MergeResult> begin(
+      MergeRequest request, Branch source, Branch target, Deadline deadline) {
+    SourcePin from = new SourcePin(gateway, source, target, deadline);
+    if (!request.getDryRun()) {
+      from.pin(deadline);
     }
-    pin(key, source, from.getStamp(), deadline);
-    MergeResult result = gateway.transactions().run(target.getId(), true, deadline, merge::attempt);
-    // A mirror's stamp may be an earlier merge's base too, so its pin stays until superseded.
-    if (merge.isMarked() || !source.getMirror()) {
-      Predicate<String> spare = merge.isMarked() ? old -> old.compareTo(key) < 0 : key::equals;
-      // The merge stands whether or not this succeeds.
-      gateway.lane().start(() -> release(pair, spare, deadline)).settle();
+    Optional<MergeResult> result =
+        new SmallMerge(gateway, request, from, deadline).into(target.getId());
+    if (result.isEmpty()) {
+      Driver.claim(gateway, deadline, update -> newJob(update, request, target))
+          .ifPresentOrElse(
+              driver -> start(new LargeMerge(driver, request, from)),
+              () -> from.release(false, deadline));
     }
     return result;
   }
 
-  private void release(String pair, Predicate<String> spare, Deadline deadline) {
-    gateway
-        .catalog()
-        .change(
-            deadline,
-            update ->
-                update.rows(Table.PINS, pair).keySet().stream()
-                    .filter(spare)
-                    .forEach(key -> update.remove(Table.PINS, key)));
+  private static Optional<Job.Builder> newJob(
+      CatalogView catalog, MergeRequest request, Branch target) {
+    return Driver.jobOn(catalog, target.getId()) == null
+            && Landing.endingOf(catalog, request.getRequestId()) == null
+        ? Optional.of(
+            Job.newBuilder().setTarget(target.getId()).setRequestId(request.getRequestId()))
+        : Optional.empty();
   }
 
-  private void pin(String key, Branch source, long stamp, Deadline deadline) {
-    gateway
-        .catalog()
-        .change(
-            deadline,
-            update -> {
-              if (!new Retained(update).holds(Snapshots.branch(update, source.getId()), stamp)) {
-                throw UNAVAILABLE.because(
-                    "the merge took longer than retention to begin; try again");
-              }
-              update.put(Table.PINS, key, Pins.of(source.getId(), stamp));
-            });
+  private void start(LargeMerge merge) {
+    gateway.lane().spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
+  }
+
+  /** How the request's job has ended, or else by the deadline how far it is. */
+  private MergeResult follow(long requestId, int target, Deadline deadline) {
+    while (true) {
+      CatalogView catalog = gateway.catalog().view();
+      Ending ending = Landing.endingOf(catalog, requestId);
+      if (ending != null && ending.hasResult()) {
+        return ending.getResult();
+      } else if (ending != null) {
+        throw Failure.Kind.valueOf(ending.getFailure()).because(ending.getReason());
+      } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {
+        if (!gateway.catalog().isInReach()) {
+          throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
+        }
+        Job job = Driver.jobOn(catalog, target);
+        boolean own = job != null && job.getRequestId() == requestId;
+        return MergeResult.newBuilder()
+            .setProgress(own ? job.getProgress() : MergeProgress.getDefaultInstance())
+            .build();
+      }
+      gateway.lane().sleep(POLL_MILLIS);
+    }
   }
 }

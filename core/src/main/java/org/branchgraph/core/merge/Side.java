@@ -1,51 +1,80 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import org.branchgraph.api.EntityState;
-import org.branchgraph.core.compare.Entities;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one side of a merge: each span to its end. */
+/** Reads the base, the source or the target of a merge. */
 @FunctionalInterface
 interface Side {
-  List<List<Version>> read(List<Span> spans, boolean content);
+  int SPANS_PER_READ = 2000;
 
-  /** Those of the entities that exist. */
-  default Map<String, EntityState> states(Collection<String> ids) {
-    Iterator<List<Version>> bodies =
-        read(ids.stream().map(Entities::body).toList(), false).iterator();
-    Map<String, EntityState> states = new LinkedHashMap<>();
-    for (String id : ids) {
-      Optional.ofNullable(Entities.state(id, bodies.next()))
-          .ifPresent(state -> states.put(id, state));
-    }
-    return states;
+  /** One page of live records for each span. */
+  List<Page> pages(List<Span> spans, boolean content);
+
+  static Side of(Gateway gateway, View view, Supplier<Deadline> deadline) {
+    return (spans, content) ->
+        view.layers().isEmpty()
+            ? Collections.nCopies(spans.size(), Page.getDefaultInstance())
+            : gateway.reader().read(view, spans, 0, content, deadline.get());
   }
 
-  /** Each entity's links in both directions, under their outgoing keys. */
-  default Map<String, List<Version>> links(Collection<String> ids) {
-    List<Span> spans = ids.stream().map(id -> Spans.entity(id, Part.OUT, Part.IN)).toList();
-    Iterator<List<Version>> found = read(spans, false).iterator();
-    Map<String, List<Version>> links = new LinkedHashMap<>();
-    for (String id : ids) {
-      links.put(id, found.next().stream().map(Side::outgoing).toList());
+  /** Each span to its end, without content. */
+  default List<List<Version>> read(List<Span> spans) {
+    List<List<Version>> all = new ArrayList<>(spans.size());
+    for (List<Span> some : Lists.partition(spans, SPANS_PER_READ)) {
+      all.addAll(Lookups.toEnds(some, asked -> pages(asked, false)));
     }
-    return links;
+    return all;
   }
 
-  private static Version outgoing(Version link) {
-    return Keys.part(link.getKey()) == Part.OUT
-        ? link
-        : Records.of(Keys.mirrorOf(link.getKey()), link.getValue());
+  /** The value under each key; null where there is none. */
+  default List<@Nullable ByteString> values(List<ByteString> keys) {
+    return Lists.transform(
+        read(keys.stream().map(Spans::of).toList()),
+        found -> found.isEmpty() ? null : found.getFirst().getValue());
+  }
+
+  /** Those of the entities that do not exist. */
+  default List<String> missing(Collection<String> ids) {
+    Iterator<@Nullable ByteString> headers =
+        values(ids.stream().map(Keys::header).toList()).iterator();
+    return ids.stream().filter(id -> headers.next() == null).toList();
+  }
+
+  /** Hands over the records of spans of any size, some at a time. */
+  default void forEach(List<Span> spans, boolean content, Consumer<List<Version>> visitor) {
+    for (List<Span> some : Lists.partition(spans, SPANS_PER_READ)) {
+      for (List<Span> asked = some; !asked.isEmpty(); ) {
+        List<Page> pages = pages(asked, content);
+        visitor.accept(pages.stream().flatMap(page -> Pages.versions(page).stream()).toList());
+        asked = rests(asked, pages);
+      }
+    }
+  }
+
+  /** What the pages have left of their spans. */
+  static List<Span> rests(List<Span> spans, List<Page> pages) {
+    return Streams.zip(spans.stream(), pages.stream(), Spans::after)
+        .filter(Objects::nonNull)
+        .toList();
   }
 }

@@ -1,6 +1,7 @@
 /**
- * Three-way merge. The source's changes since the base are found by {@code compare}, set against
- * the target inside one strong transaction, and committed with a record of how far the merge went.
+ * Three-way merge. The source's changes since the base are found by {@code compare} and set against
+ * the target a page at a time. A small result is committed in one strong transaction. A large one
+ * goes to a hidden layer, and from there into the target in pieces that share one stamp.
  */
 @NullMarked
 package org.branchgraph.core.merge;

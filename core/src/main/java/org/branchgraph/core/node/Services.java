@@ -11,6 +11,7 @@ import org.branchgraph.core.collector.CollectorApi;
 import org.branchgraph.core.compare.ChangeService;
 import org.branchgraph.core.compare.CompareApi;
 import org.branchgraph.core.merge.MergeApi;
+import org.branchgraph.core.merge.MergeJanitor;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.sync.SyncApi;
@@ -40,6 +41,6 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     Duties duties = membership.duties();
     new Janitor(gateway).register(duties);
     SyncJanitor.register(gateway, duties);
-    MergeApi.registerJanitor(gateway, duties);
+    MergeJanitor.register(gateway, duties);
   }
 }

@@ -1,0 +1,151 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides about entities that one side has deleted. A fate depends on the three snapshots alone, so
+ * every page that meets the entity, through its body or through any link, finds the same one.
+ */
+final class Fates {
+  private static final int REMEMBERED_MAX = 20_000;
+
+  enum Fate {
+    /** Neither side has deleted it, or both have. */
+    UNDISPUTED,
+    /** The source has deleted it, and it goes with all its links. */
+    DELETED,
+    /** The source has deleted it, but it stays with the target's links. */
+    KEPT,
+    /** The target has deleted it, and it stays away. */
+    ABSENT,
+    /** The target has deleted it, but it comes back with the source's links. */
+    REVIVED;
+
+    boolean isGone() {
+      return this == DELETED || this == ABSENT;
+    }
+  }
+
+  /**
+   * A fate, and what the side that has not deleted the entity has done to it.
+   *
+   * @param link the outgoing key of the first link that it has added, if any
+   */
+  record Verdict(Fate fate, boolean changed, @Nullable ByteString link) {
+    static final Verdict UNDISPUTED = new Verdict(Fate.UNDISPUTED, false, null);
+
+    boolean isConflict() {
+      return changed || link != null;
+    }
+  }
+
+  /** An entity on each side; null where it is absent. */
+  record Bodies(
+      String id,
+      @Nullable EntityState base,
+      @Nullable EntityState source,
+      @Nullable EntityState target) {
+    boolean isDeletedByOne() {
+      return base != null && (source == null) != (target == null);
+    }
+  }
+
+  private final Sides sides;
+
+  /** Spares a hub, whose links fill many pages, from being gone through for each of them. */
+  private final SequencedMap<String, Verdict> recent = new LinkedHashMap<>();
+
+  Fates(Sides sides) {
+    this.sides = sides;
+  }
+
+  Map<String, Verdict> of(Collection<String> ids) {
+    Map<String, Verdict> verdicts = new HashMap<>();
+    List<String> unknown = new ArrayList<>();
+    for (String id : new LinkedHashSet<>(ids)) {
+      Verdict known = recent.get(id);
+      if (known == null) {
+        unknown.add(id);
+      } else {
+        verdicts.put(id, known);
+        recent.putLast(id, known);
+      }
+    }
+    List<Span> spans = unknown.stream().map(Entities::body).toList();
+    List<List<Version>> base = sides.base().read(spans);
+    List<List<Version>> source = sides.source().read(spans);
+    List<List<Version>> target = sides.target().read(spans);
+    List<Bodies> bodies = new ArrayList<>();
+    for (String id : unknown) {
+      int i = bodies.size();
+      bodies.add(
+          new Bodies(
+              id,
+              Entities.state(id, base.get(i)),
+              Entities.state(id, source.get(i)),
+              Entities.state(id, target.get(i))));
+      verdicts.put(id, Verdict.UNDISPUTED);
+    }
+    verdicts.putAll(judge(bodies));
+    return verdicts;
+  }
+
+  /** The verdicts on those that one side has deleted. */
+  Map<String, Verdict> judge(List<Bodies> all) {
+    List<Bodies> deleted = all.stream().filter(Bodies::isDeletedByOne).toList();
+    boolean sourceWins = sides.sourceWins();
+    Map<String, ByteString> linked = new HashMap<>();
+    findNewLinks(sides.target(), !sourceWins, deleted, each -> each.source() == null, linked);
+    findNewLinks(sides.source(), sourceWins, deleted, each -> each.target() == null, linked);
+    Map<String, Verdict> verdicts = new HashMap<>();
+    for (Bodies each : deleted) {
+      boolean bySource = each.source() == null;
+      boolean changed = !Objects.equals(each.base(), bySource ? each.target() : each.source());
+      boolean conflict = changed || linked.containsKey(each.id());
+      Fate fate;
+      if (bySource) {
+        fate = conflict && !sourceWins ? Fate.KEPT : Fate.DELETED;
+      } else {
+        fate = conflict && sourceWins ? Fate.REVIVED : Fate.ABSENT;
+      }
+      Verdict verdict = new Verdict(fate, changed, linked.get(each.id()));
+      verdicts.put(each.id(), verdict);
+      recent.putLast(each.id(), verdict);
+      if (recent.size() > REMEMBERED_MAX) {
+        recent.pollFirstEntry();
+      }
+    }
+    return verdicts;
+  }
+
+  /** A link with other props is a conflict of its own, so it counts only on the side that wins. */
+  private void findNewLinks(
+      Side side,
+      boolean wins,
+      List<Bodies> entities,
+      Predicate<Bodies> which,
+      Map<String, ByteString> first) {
+    sides.forEachLink(
+        side,
+        entities.stream().filter(which).map(Bodies::id).toList(),
+        links ->
+            links.stream()
+                .filter(link -> link.inBase() == null || (wins && !link.isUnchanged()))
+                .forEach(link -> first.computeIfAbsent(link.entity(), id -> link.outgoingKey())));
+  }
+}

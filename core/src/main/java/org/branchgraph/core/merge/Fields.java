@@ -1,0 +1,76 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges single values: a type, a prop, content or a link. One that only the source has changed is
+ * taken over, and one that both have changed, differently, is a conflict.
+ */
+record Fields(boolean sourceWins, Conflicts conflicts, Outcome outcome) {
+  /** Whether the target takes the source's value, given those of the base, source and target. */
+  boolean takes(ByteString key, List<? extends @Nullable Object> sides, Runnable conflict) {
+    if (Objects.equals(sides.get(1), sides.get(0))) {
+      return false;
+    } else if (Objects.equals(sides.get(2), sides.get(0))) {
+      return true;
+    }
+    boolean differ = !Objects.equals(sides.get(1), sides.get(2));
+    if (differ) {
+      conflict.run();
+    }
+    outcome.keep(key);
+    return differ && sourceWins;
+  }
+
+  /** Writes the type and the props that the target takes, and says whether there are any. */
+  boolean mergeTypeAndProps(EntityChange change, EntityState theirs) {
+    String id = change.getId();
+    List<EntityState> sides = List.of(change.getBefore(), change.getAfter(), theirs);
+    List<Map<String, Value>> props =
+        sides.stream().map(side -> Records.byName(side.getPropsList())).toList();
+    List<Prop> merged = new ArrayList<>(theirs.getPropsList());
+    for (String name : Sets.union(props.get(0).keySet(), props.get(1).keySet())) {
+      List<Value> values =
+          Lists.transform(props, each -> each.getOrDefault(name, Value.getDefaultInstance()));
+      ByteString key = Keys.prop(id, name);
+      if (takes(key, values, () -> conflicts.prop(id, name, values))) {
+        merged.add(Prop.newBuilder().setName(name).setValue(values.get(1)).build());
+        outcome.write(Records.of(key, values.get(1)));
+      }
+    }
+    // If both sides created it there is no type to fall back on, not even the empty one.
+    String baseType = change.hasBefore() ? change.getBefore().getType() : null;
+    String type = change.getAfter().getType();
+    boolean retyped =
+        takes(
+            Keys.header(id),
+            Arrays.asList(baseType, type, theirs.getType()),
+            () -> conflicts.type(id, sides));
+    if (retyped) {
+      outcome.write(Records.header(id, type, merged));
+    }
+    return retyped || merged.size() > theirs.getPropsCount();
+  }
+
+  boolean takesContent(EntityChange change, EntityState theirs) {
+    List<EntityState> sides = List.of(change.getBefore(), change.getAfter(), theirs);
+    return takes(
+        Keys.content(change.getId()),
+        Lists.transform(sides, EntityState::getContentHash),
+        () -> conflicts.content(change.getId(), sides));
+  }
+}

@@ -1,0 +1,63 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Optional;
+import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Finishes the large merges whose nodes have fallen silent, and clears away what merges leave. */
+public final class MergeJanitor {
+  private static final long WATCH_MILLIS = 1000;
+  private static final long SWEEP_MILLIS = 60_000;
+  private static final long SILENCE_MAX = 6 * Stamps.SECOND;
+
+  private final Gateway gateway;
+
+  private MergeJanitor(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public static void register(Gateway gateway, Duties duties) {
+    MergeJanitor janitor = new MergeJanitor(gateway);
+    duties.every(WATCH_MILLIS, janitor::watch);
+    duties.every(SWEEP_MILLIS, janitor::sweep);
+  }
+
+  private void watch() {
+    for (Job seen : gateway.catalog().view().rows(Driver.JOBS, "").values()) {
+      // A driver's clock may be ahead as well as behind.
+      if (Math.abs(gateway.clock().now() - seen.getTouchedAt()) > SILENCE_MAX) {
+        Driver.claim(
+                gateway,
+                gateway.lane().deadline(SWEEP_MILLIS),
+                update ->
+                    Optional.ofNullable(Driver.jobOn(update, seen.getTarget()))
+                        .filter(seen::equals)
+                        .map(Job::toBuilder))
+            .ifPresent(this::finish);
+      }
+    }
+  }
+
+  private void finish(Driver driver) {
+    Landing landing = new Landing(driver, Integer.MAX_VALUE);
+    gateway.lane().start(landing::finish).onDone(unused -> driver.stop());
+  }
+
+  private void sweep() {
+    long oldest = gateway.clock().now() - Receipts.LIFETIME;
+    gateway
+        .catalog()
+        .change(
+            gateway.lane().deadline(SWEEP_MILLIS),
+            update -> {
+              SourcePin.releaseOrphans(update);
+              Map<String, Ending> endings = update.unguarded().rows(Landing.ENDINGS, "");
+              Maps.filterValues(endings, ending -> ending.getAt() < oldest)
+                  .keySet()
+                  .forEach(key -> update.remove(Landing.ENDINGS, key));
+            });
+  }
+}

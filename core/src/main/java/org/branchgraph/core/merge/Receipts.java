@@ -1,0 +1,55 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.Stream;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one source's recent merges, kept in the target by the merges' own commits. A
+ * request that is sent again finds nothing left to merge, and must not say that it changed nothing.
+ */
+final class Receipts {
+  /** Far longer than any client goes on trying. */
+  static final long LIFETIME = 600 * Stamps.SECOND;
+
+  private final String name;
+  private final List<Version> stored;
+
+  Receipts(Side target, int source) {
+    name = "receipts of " + source;
+    stored = target.read(List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED, name)))).getFirst();
+  }
+
+  @Nullable MergeResult find(long requestId) {
+    for (Version receipt : stored) {
+      if (receipt.getKey().equals(key(requestId))) {
+        MergeResult result = Protos.parse(MergeResult.parser(), receipt.getValue());
+        return result.toBuilder().setStamp(receipt.getStamp()).build();
+      }
+    }
+    return null;
+  }
+
+  /** The records that add one receipt and remove those that nobody will ask for. */
+  List<Version> issue(long requestId, MergeResult result, long now) {
+    return Stream.concat(
+            Stream.of(Records.of(key(requestId), result)),
+            stored.stream()
+                .filter(old -> old.getStamp() < now - LIFETIME)
+                .map(old -> Records.tombstone(old.getKey())))
+        .toList();
+  }
+
+  private ByteString key(long requestId) {
+    return Keys.of(Keys.ROOT, Part.MERGED, name, Long.toHexString(requestId));
+  }
+}

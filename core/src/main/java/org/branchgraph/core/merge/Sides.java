@@ -1,0 +1,56 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/** The three snapshots of a merge, and whose word counts where they conflict. */
+record Sides(Side base, Side source, Side target, MergeRequest.Side prefer) {
+  /** A link's record at one end, and its value in the base. */
+  record Attached(Version record, @Nullable ByteString inBase) {
+    String entity() {
+      return Keys.entity(record.getKey());
+    }
+
+    boolean isOutgoing() {
+      return Keys.part(record.getKey()) == Part.OUT;
+    }
+
+    ByteString outgoingKey() {
+      return isOutgoing() ? record.getKey() : Keys.mirrorOf(record.getKey());
+    }
+
+    String otherEnd() {
+      return Keys.rest(record.getKey()).get(1);
+    }
+
+    boolean isUnchanged() {
+      return record.getValue().equals(inBase);
+    }
+  }
+
+  boolean sourceWins() {
+    return prefer == MergeRequest.Side.SOURCE;
+  }
+
+  /** Hands over the entities' links on one side, in both directions, some at a time. */
+  void forEachLink(Side side, Collection<String> ids, Consumer<List<Attached>> visitor) {
+    side.forEach(
+        ids.stream().map(id -> Spans.entity(id, Part.OUT, Part.IN)).toList(),
+        false,
+        records -> {
+          Iterator<@Nullable ByteString> old =
+              base.values(Lists.transform(records, Version::getKey)).iterator();
+          visitor.accept(records.stream().map(each -> new Attached(each, old.next())).toList());
+        });
+  }
+}
