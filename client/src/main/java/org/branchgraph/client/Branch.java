@@ -22,20 +22,17 @@ import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.HistoryRequest;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
-import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.Revisions;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Merger;
 import org.jspecify.annotations.Nullable;
 
 /** A branch of the graph. May be shared between threads. */
 public final class Branch {
-  /** A merge is one commit of any size. */
-  private static final Duration MERGE_TIMEOUT = Duration.ofHours(1);
-
   private final Database database;
   private final BranchInfo info;
   private final Route route;
@@ -206,9 +203,8 @@ public final class Branch {
    */
   public MergeResult mergeInto(Branch target, MergeRequest.Side prefer) {
     var request = MergeRequest.newBuilder().setSource(name()).setTarget(target.name());
-    MergeResult result =
-        database.call(
-            MergesGrpc.getMergeMethod(), request.setPrefer(prefer).build(), MERGE_TIMEOUT);
+    request.setPrefer(prefer).setRequestId(Database.newRequestId());
+    MergeResult result = Merger.merge(database::call, request.build(), progress -> {});
     target.route.committed(result.getStamp());
     return result;
   }

@@ -134,9 +134,11 @@ public final class MergeApi {
           throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
         }
         Job job = Driver.jobOn(catalog, target);
-        boolean own = job != null && job.getRequestId() == requestId;
         return MergeResult.newBuilder()
-            .setProgress(own ? job.getProgress() : MergeProgress.getDefaultInstance())
+            .setProgress(
+                job != null && job.getRequestId() == requestId
+                    ? job.getProgress()
+                    : MergeProgress.getDefaultInstance())
             .build();
       }
       gateway.lane().sleep(POLL_MILLIS);

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;

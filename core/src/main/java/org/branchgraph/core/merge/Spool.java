@@ -11,6 +11,7 @@ import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;

@@ -261,6 +261,7 @@ class LargeMergeTest {
             SimTransaction tx = site.world.chance(0.5) ? main.weak() : main.strong();
             boolean merged = isMerged(tx);
             assertThat(seen.put(tx.snapshot(), merged)).isNotEqualTo(!merged);
+            tx.rollback();
           });
       site.world.sleep(site.world.random().nextInt(1, 30));
     }
@@ -278,7 +279,6 @@ class LargeMergeTest {
               .filter(prop -> prop.getName().equals("wet"))
               .count();
     }
-    tx.commit();
     assertThat(facts).isIn(0L, 3L * REACHES);
     return facts > 0;
   }
