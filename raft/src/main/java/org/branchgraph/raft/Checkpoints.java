@@ -31,6 +31,26 @@ final class Checkpoints {
   record Policy(
       int segments, int records, Duration period, int roundsForLaggard, int roundsForUpload) {
     static final Policy DEFAULT = new Policy(8, 200_000, Duration.ofMinutes(5), 12, 96);
+
+    private static final int SCALE_MAX = 4;
+    private static final long HEAP_BYTES_PER_SCALE = 2L << 30;
+    private static final long DISK_BYTES_PER_SCALE = 16L << 30;
+
+    /**
+     * A larger node has larger write buffers, which short rounds would flush while they are still
+     * small. It keeps no more bytes for an upload, and up to twice as many for a laggard.
+     */
+    static Policy forNode(long heapBytes, long diskBytes) {
+      long afforded =
+          Math.min(Math.ceilDiv(heapBytes, HEAP_BYTES_PER_SCALE), diskBytes / DISK_BYTES_PER_SCALE);
+      int scale = Math.clamp(afforded, 1, SCALE_MAX);
+      return new Policy(
+          DEFAULT.segments * scale,
+          DEFAULT.records,
+          DEFAULT.period,
+          DEFAULT.roundsForLaggard / Math.ceilDiv(scale, 2),
+          DEFAULT.roundsForUpload / scale);
+    }
   }
 
   /** A mark frees only what lies before the previous one, and may miss a round. */
@@ -75,7 +95,6 @@ final class Checkpoints {
         if (marked) {
           release();
         }
-        wal.prepareSpare();
         marked = isDue();
         if (marked) {
           mark();

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOError;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +52,7 @@ public final class RaftReplication implements Replication, Closeable {
   private final Map<Integer, EntryLog> logs = new ConcurrentHashMap<>();
   private final Map<Integer, GroupMember> members = new ConcurrentHashMap<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final AtomicBoolean preparing = new AtomicBoolean();
   private final ExecutorService workers;
   private final Host host;
   private final Post post;
@@ -64,7 +66,12 @@ public final class RaftReplication implements Replication, Closeable {
    */
   public RaftReplication(Path folder, Transport transport, Store store, Alarms alarms)
       throws IOException {
-    this(folder, transport, store, alarms, Checkpoints.Policy.DEFAULT);
+    this(folder, transport, store, alarms, policyFor(folder));
+  }
+
+  private static Checkpoints.Policy policyFor(Path folder) throws IOException {
+    long diskBytes = Files.createDirectories(folder).toFile().getTotalSpace();
+    return Checkpoints.Policy.forNode(Runtime.getRuntime().maxMemory(), diskBytes);
   }
 
   RaftReplication(
@@ -84,7 +91,7 @@ public final class RaftReplication implements Replication, Closeable {
     host =
         new Host(
             folder,
-            new Wal(folder),
+            new Wal(folder, 2 * policy.segments()),
             store,
             transport.loop(),
             task -> workers.execute(alarm.guard(task)),
@@ -176,7 +183,19 @@ public final class RaftReplication implements Replication, Closeable {
     if (!host.alarm().silenced()) {
       post.expireCalls();
       members.values().forEach(GroupMember::tick);
+      if (host.wal().lacksSpares() && preparing.compareAndSet(false, true)) {
+        host.workers().execute(this::prepareSpares);
+      }
       later(TimerPlugin.onBeat(Library.BEAT_MILLIS), this::tick);
+    }
+  }
+
+  private void prepareSpares() {
+    try {
+      host.wal().prepareSpares();
+      preparing.set(false);
+    } catch (IOException e) {
+      throw new IOError(e);
     }
   }
 

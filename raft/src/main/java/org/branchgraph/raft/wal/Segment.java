@@ -24,6 +24,7 @@ record Segment(Path path, FileChannel file, int salt, boolean prepared) {
   static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x4247574c;
   private static final int PAGE_BYTES = 4096;
+  private static final int SYNC_STEP_BYTES = 1 << 20;
   private static final SecureRandom SALTS = new SecureRandom();
 
   /** A new segment that grows as it is written, for when there is no time to prepare one. */
@@ -41,6 +42,10 @@ record Segment(Path path, FileChannel file, int salt, boolean prepared) {
     ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
     for (int at = 0; at < BYTES; at += PAGE_BYTES) {
       Disk.write(file, at, page.clear());
+      // In steps, or a sync of the log would queue behind all of it.
+      if ((at + PAGE_BYTES) % SYNC_STEP_BYTES == 0) {
+        file.force(false);
+      }
     }
     return begin(path, file, true);
   }

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The log's files: numbered segments in use, and spares that are ready to be the next. */
 final class Segments implements Closeable {
-  private static final int SPARES_MAX = 16;
+  private static final int SPARES_AHEAD_MAX = 8;
   private static final String IN_USE = ".wal";
   private static final String SPARE = ".spare";
 
@@ -21,7 +21,13 @@ final class Segments implements Closeable {
   private final NavigableMap<Integer, Segment> inUse = new ConcurrentSkipListMap<>();
   private final Queue<Segment> spares = new ConcurrentLinkedQueue<>();
 
-  Segments(Path folder) {
+  private final int sparesMax;
+
+  /** Rises whenever the log outruns its spares. */
+  private volatile int sparesWanted = 1;
+
+  Segments(Path folder, int sparesMax) {
+    this.sparesMax = sparesMax;
     this.folder = folder.toAbsolutePath();
   }
 
@@ -49,15 +55,22 @@ final class Segments implements Closeable {
     Segment segment = inUse.get(number);
     if (segment == null) {
       Segment spare = spares.poll();
-      segment = spare == null ? Segment.sparse(sparePath()) : spare;
-      segment = segment.moveTo(folder.resolve("%010d%s".formatted(number, IN_USE)));
+      if (spare == null) {
+        sparesWanted = Math.min(2 * sparesWanted, SPARES_AHEAD_MAX);
+        spare = Segment.sparse(sparePath());
+      }
+      segment = spare.moveTo(folder.resolve("%010d%s".formatted(number, IN_USE)));
       inUse.put(number, segment);
     }
     return segment;
   }
 
-  void prepareSpare() throws IOException {
-    if (spares.isEmpty()) {
+  boolean lacksSpares() {
+    return spares.size() < sparesWanted;
+  }
+
+  void prepareSpares() throws IOException {
+    for (int lacking = sparesWanted - spares.size(); lacking > 0; lacking--) {
       spares.add(Segment.prepared(sparePath()));
     }
   }
@@ -67,7 +80,7 @@ final class Segments implements Closeable {
     NavigableMap<Integer, Segment> released = inUse.headMap(number, false);
     for (var old = released.pollFirstEntry(); old != null; old = released.pollFirstEntry()) {
       Segment spare = old.getValue().moveTo(sparePath());
-      if (spare.prepared() && spares.size() < SPARES_MAX) {
+      if (spare.prepared() && spares.size() < sparesMax) {
         spares.add(spare.emptied());
       } else {
         spare.file().close();

@@ -53,7 +53,14 @@ public final class Wal implements Closeable {
   private volatile long appendedRecords;
 
   public Wal(Path folder) {
-    segments = new Segments(folder);
+    this(folder, 1);
+  }
+
+  /**
+   * @param sparesMax how many released segments to keep for reuse, which saves laying them out
+   */
+  public Wal(Path folder, int sparesMax) {
+    segments = new Segments(folder, sparesMax);
   }
 
   /** Reads the log back. Call it once, before anything else. */
@@ -65,7 +72,7 @@ public final class Wal implements Closeable {
       last = segment.getKey();
       recovery.replay(last, segment.getValue());
     }
-    segments.prepareSpare();
+    segments.prepareSpares();
     lastSequence = recovery.lastSequence();
     // A torn batch is left behind rather than overwritten, so no part of it can come back.
     openPosition = position(last + 1, Segment.HEADER_BYTES);
@@ -138,9 +145,13 @@ public final class Wal implements Closeable {
     segments.releaseBefore(segment);
   }
 
-  /** Has the next segment's file ready before it is needed. Slow if there is none. */
-  public void prepareSpare() throws IOException {
-    segments.prepareSpare();
+  public boolean lacksSpares() {
+    return segments.lacksSpares();
+  }
+
+  /** Has the next segments' files ready before they are needed. Slow; one caller at a time. */
+  public void prepareSpares() throws IOException {
+    segments.prepareSpares();
   }
 
   @Override
