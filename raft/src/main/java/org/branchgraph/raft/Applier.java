@@ -143,7 +143,7 @@ final class Applier implements com.alipay.sofa.jraft.StateMachine {
       return;
     }
     ledTerm = term;
-    member.elections().settled();
+    member.elections().settled(member.self().getNode());
     member.followers().startTerm();
     LOG.info("leading group {} in term {}", member.group(), term);
     member

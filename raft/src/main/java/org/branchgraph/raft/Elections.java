@@ -1,7 +1,11 @@
 package org.branchgraph.raft;
 
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.branchgraph.core.log.Member;
 
 /**
  * When a member campaigns. The library checks the leader's silence once per random period of its
@@ -10,32 +14,80 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Elections {
   /** Members take turns this far apart, so that votes are seldom split. */
-  private static final int TURN_MILLIS = 120;
+  static final int TURN_MILLIS = 120;
 
   private static final int BALLOT_MILLIS = 500;
   private static final int BALLOT_DOUBLINGS_MAX = 3;
 
+  private static final ScopedValue<Boolean> LEASE_VOID = ScopedValue.newInstance();
+
   private final AtomicInteger ballots = new AtomicInteger();
+  private final AtomicBoolean deserted = new AtomicBoolean();
   private volatile long leaderSeenNanos = System.nanoTime();
+  private volatile String leader = "";
   private volatile int turn;
 
-  void setTurn(int turn) {
-    this.turn = turn;
+  /** Whether the library, on this thread, is to treat its leader as long silent. */
+  static boolean isLeaseVoid() {
+    return LEASE_VOID.orElse(false);
   }
 
-  /** The group has a leader. */
-  void settled() {
+  /** The leader comes last, and the group is an offset, so that its groups spread over the rest. */
+  void takeTurn(int group, Member self, List<Member> others) {
+    String leading = leader;
+    List<String> heirs =
+        Stream.concat(Stream.of(self), others.stream())
+            .map(Member::getNode)
+            .filter(node -> !node.equals(leading))
+            .sorted()
+            .toList();
+    int place = heirs.indexOf(self.getNode());
+    turn = place < 0 ? heirs.size() : Math.floorMod(place + group, heirs.size());
+  }
+
+  /** The node leads the group. Empty stands for a leader that is not known. */
+  void settled(String node) {
     leaderSeenNanos = System.nanoTime();
+    leader = node;
+    deserted.set(false);
     ballots.set(0);
   }
 
+  /** Returns true if this is the first sign that the leader is gone. */
+  boolean lost(String node) {
+    return node.equals(leader) && deserted.compareAndSet(false, true);
+  }
+
+  /** Whether a connection to the leader has closed, and nothing has come from a leader since. */
+  boolean isDeserted() {
+    return deserted.get();
+  }
+
+  /**
+   * The scope in which to ask for or grant a pre-vote. A deserted member does not wait for the
+   * timeout; a majority must be deserted too, so one bad connection deposes nobody.
+   */
+  ScopedValue.Carrier lease() {
+    return ScopedValue.where(LEASE_VOID, isDeserted());
+  }
+
+  boolean isLeaderSilent() {
+    return millisUntilSilent() < 0;
+  }
+
+  long untilTurn() {
+    return (long) turn * TURN_MILLIS + ThreadLocalRandom.current().nextInt(10, TURN_MILLIS / 3);
+  }
+
   long untilCampaign() {
-    long silentMillis = (System.nanoTime() - leaderSeenNanos) / 1_000_000;
-    long left = Library.ELECTION_TIMEOUT_MILLIS - silentMillis;
-    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long left = millisUntilSilent();
     return left >= 0
-        ? left + (long) turn * TURN_MILLIS + random.nextInt(10, TURN_MILLIS / 3)
-        : random.nextInt(TURN_MILLIS, 3 * TURN_MILLIS);
+        ? left + untilTurn()
+        : ThreadLocalRandom.current().nextInt(TURN_MILLIS, 3 * TURN_MILLIS);
+  }
+
+  private long millisUntilSilent() {
+    return Library.ELECTION_TIMEOUT_MILLIS - (System.nanoTime() - leaderSeenNanos) / 1_000_000;
   }
 
   /** Longer after each failed ballot, in case the disks or the network are just slow. */

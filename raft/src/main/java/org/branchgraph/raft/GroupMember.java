@@ -2,7 +2,6 @@ package org.branchgraph.raft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.branchgraph.core.log.Member;
@@ -22,6 +21,7 @@ final class GroupMember {
   private final Applier applier;
   private final Followers followers;
   private final Elections elections = new Elections();
+  private final ElectionTimer electionTimer;
   private final Inbound inbound = new Inbound(this);
   private final Vouching vouching = new Vouching(this);
   private final Snapshots snapshots = new Snapshots(this);
@@ -42,6 +42,7 @@ final class GroupMember {
     this.post = post;
     this.self = self;
     this.entries = entries;
+    electionTimer = new ElectionTimer(host, elections);
     machine = new Machine(lane, stateMachine);
     library = new Library(group(), self);
     votes = new Votes(entries.ledger(), host);
@@ -64,7 +65,7 @@ final class GroupMember {
   }
 
   private void join(boolean first) {
-    elections.settled();
+    elections.settled("");
     if (!host.alarm().silenced() && library.start(this)) {
       started.complete(null);
       if (first) {
@@ -155,11 +156,8 @@ final class GroupMember {
   }
 
   private void refreshMembers() {
-    List<Member> members =
-        members().stream().sorted(Comparator.comparing(Member::getNode)).toList();
-    others = members.stream().filter(member -> !member.equals(self)).toList();
-    // Offset by the group, so that a dead node's leaderships spread over the survivors.
-    elections.setTurn(Math.floorMod(members.indexOf(self) + group(), others.size() + 1));
+    others = members().stream().filter(member -> !member.equals(self)).toList();
+    elections.takeTurn(group(), self, others);
   }
 
   int group() {
@@ -208,6 +206,10 @@ final class GroupMember {
 
   Elections elections() {
     return elections;
+  }
+
+  ElectionTimer electionTimer() {
+    return electionTimer;
   }
 
   Inbound inbound() {

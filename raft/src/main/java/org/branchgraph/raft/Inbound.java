@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.raft.format.Fetch;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,10 @@ final class Inbound {
 
   void handle(Post.Request request, byte[] frame) {
     Consumer<Message> answer = reply -> member.post().answer(member, request, reply);
+    Member sender = request.route().peer();
     switch (request.envelope().kind()) {
-      case APPEND -> append(Envelope.body(APPEND, frame), answer);
-      case COMMITTED -> append(Envelope.body(APPEND, frame), reply -> {});
+      case APPEND -> append(sender, Envelope.body(APPEND, frame), answer);
+      case COMMITTED -> append(sender, Envelope.body(APPEND, frame), reply -> {});
       case VOTE, TIMEOUT_NOW, INSTALL, FETCH -> {
         if (slowRequests.tryAcquire()) {
           // A new group's first vote may arrive just before this member is vouched for.
@@ -64,12 +66,12 @@ final class Inbound {
     member.host().loop().execute(member.host().alarm().guard(this::runParked));
   }
 
-  private void append(AppendEntriesRequest request, Consumer<Message> answer) {
+  private void append(Member leader, AppendEntriesRequest request, Consumer<Message> answer) {
     if (!member.isRunning()) {
       answer.accept(SILENT);
       return;
     }
-    member.elections().settled();
+    member.elections().settled(leader.getNode());
     if (request.getEntriesCount() == 0) {
       answer.accept(member.node().handleAppendEntriesRequest(request, Library.replyTo(answer)));
     } else if (appends.tryAcquire()) {
@@ -133,7 +135,7 @@ final class Inbound {
     } else if (!request.getPreVote()) {
       return member.node().handleRequestVoteRequest(request);
     } else if (!stateless) {
-      return member.node().handlePreVoteRequest(request);
+      return member.elections().lease().call(() -> member.node().handlePreVoteRequest(request));
     }
     // A founder that missed the split knows no configuration, so the library would refuse everyone.
     long term = member.votes().getTerm();

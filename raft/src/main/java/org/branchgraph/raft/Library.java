@@ -115,7 +115,7 @@ final class Library {
   }
 
   private static NodeOptions options(GroupMember member) {
-    NodeOptions options = new PatientOptions(member.vouching());
+    NodeOptions options = new LeaseOptions(member.vouching());
     options.setFsm(member.applier());
     options.setServiceFactory(new Storage(member));
     options.setSnapshotUri("store");
@@ -141,13 +141,18 @@ final class Library {
   /**
    * The library deposes a leader whose heartbeats are answered late. On an overloaded machine its
    * successor would fare no better, so one that still hears from a majority gets longer. No read
-   * depends on this lease.
+   * depends on this lease, nor on the followers' side of it, which {@link Elections} may void.
    */
-  private static final class PatientOptions extends NodeOptions {
+  private static final class LeaseOptions extends NodeOptions {
     private final Vouching vouching;
 
-    PatientOptions(Vouching vouching) {
+    LeaseOptions(Vouching vouching) {
       this.vouching = vouching;
+    }
+
+    @Override
+    public int getElectionTimeoutMs() {
+      return Elections.isLeaseVoid() ? 0 : super.getElectionTimeoutMs();
     }
 
     @Override

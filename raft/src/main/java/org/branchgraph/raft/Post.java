@@ -136,6 +136,9 @@ final class Post {
         if (traffic == Traffic.PULSE) {
           members.values().forEach(member -> member.vouching().unreachable(node));
         }
+        if (traffic != Traffic.BULK && !alarm.silenced()) {
+          members.values().forEach(member -> member.electionTimer().lost(node));
+        }
       }
     };
   }

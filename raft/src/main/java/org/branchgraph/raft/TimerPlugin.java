@@ -28,11 +28,18 @@ public final class TimerPlugin implements RaftTimerFactory {
     return pastBeat < delayMillis ? delayMillis - pastBeat : delayMillis;
   }
 
+  static void run(TimerTask task) {
+    try {
+      // The library's only task ignores its argument.
+      task.run(null);
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    GroupMember member = Library.starting();
-    return new LoopTimer(
-        member.host().loop(), member.host().workers(), asked -> member.elections().untilCampaign());
+    return Library.starting().electionTimer();
   }
 
   @Override
@@ -80,15 +87,6 @@ public final class TimerPlugin implements RaftTimerFactory {
     @Override
     public Set<Timeout> stop() {
       return Set.of();
-    }
-
-    private static void run(TimerTask task) {
-      try {
-        // The library's only task ignores its argument.
-        task.run(null);
-      } catch (Exception e) {
-        throw new IllegalStateException(e);
-      }
     }
   }
 
