@@ -2,29 +2,28 @@ package org.branchgraph.storage;
 
 import static com.google.protobuf.CodedOutputStream.computeByteArraySizeNoTag;
 
-import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 
 /**
- * Writes a batch in RocksDB's serialized form, so that it crosses into native code once instead of
- * once a change. The form is that of RocksDB's log files, and so is stable:
+ * Writes changes in RocksDB's serialized form, so that they cross into native code together instead
+ * of one by one. The form is that of RocksDB's log files, and so is stable:
  *
  * <pre>
  * batch  = sequence(8) count(4, little-endian) change*
- * change = tag(1) family(varint) length(varint) key [length(varint) value-or-end-key]
+ * change = tag(1) family(1) length(varint) key [length(varint) value-or-end-key]
  * </pre>
  */
 final class BatchEncoder {
-  private static final int HEADER_BYTES = 12;
-  private static final int TAG_AND_FAMILY_BYTES = 2;
-  private static final byte DELETE = 0x4;
-  private static final byte PUT = 0x5;
-  private static final byte DELETE_RANGE = 0xE;
+  static final int HEADER_BYTES = 12;
+  static final int TAG_AND_FAMILY_BYTES = 2;
+  static final byte DELETE = 0x4;
+  static final byte PUT = 0x5;
+  static final byte DELETE_RANGE = 0xE;
 
   private final int[] familyIds;
 
@@ -32,24 +31,62 @@ final class BatchEncoder {
     familyIds = Arrays.stream(Column.values()).mapToInt(familyId).toArray();
   }
 
-  byte[] encode(Batch batch) {
-    int size = HEADER_BYTES;
+  /** A batch with its header in place, and room for changes of this size. */
+  static byte[] start(int changes, int bytes) {
+    byte[] batch = new byte[Math.addExact(HEADER_BYTES, bytes)];
+    ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, changes);
+    return batch;
+  }
+
+  /** The size of the batch's changes. */
+  static int bytes(Batch batch) {
+    int size = 0;
     for (Batch.Change change : batch.changes()) {
       size = Math.addExact(size, TAG_AND_FAMILY_BYTES + payloadBytes(change));
     }
-    byte[] bytes = new byte[size];
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-    try {
-      out.writeFixed64NoTag(0);
-      out.writeFixed32NoTag(batch.changes().size());
-      for (Batch.Change change : batch.changes()) {
-        write(change, out);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    return size;
+  }
+
+  /** Where the bytes of the key or value that is written here start. */
+  static int fieldStart(byte[] array, int field) {
+    int at = field;
+    while (array[at] < 0) {
+      at++;
     }
-    out.checkNoSpaceLeft();
+    return at + 1;
+  }
+
+  static int fieldEnd(byte[] array, int field) {
+    int start = fieldStart(array, field);
+    int length = 0;
+    for (int at = start - 1; at >= field; at--) {
+      length = length << 7 | array[at] & 0x7f;
+    }
+    return start + length;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The array is made from the same values.
+  byte family(Column column) {
+    return (byte) familyIds[column.ordinal()];
+  }
+
+  byte[] encode(Batch batch) {
+    byte[] bytes = start(batch.changes().size(), bytes(batch));
+    int at = HEADER_BYTES;
+    for (Batch.Change change : batch.changes()) {
+      at = write(change, bytes, at);
+    }
     return bytes;
+  }
+
+  /** Returns where the change ends. */
+  int write(Batch.Change change, byte[] into, int at) {
+    return switch (change) {
+      case Batch.Put put -> field(put.value(), into, begin(PUT, put.column(), put.key(), into, at));
+      case Batch.Delete delete -> begin(DELETE, delete.column(), delete.key(), into, at);
+      case Batch.Clear(var range) ->
+          field(range.to(), into, begin(DELETE_RANGE, range.column(), range.from(), into, at));
+    };
   }
 
   private static int payloadBytes(Batch.Change change) {
@@ -62,24 +99,20 @@ final class BatchEncoder {
     };
   }
 
-  private void write(Batch.Change change, CodedOutputStream out) throws IOException {
-    switch (change) {
-      case Batch.Put put -> {
-        start(PUT, put.column(), put.key(), out);
-        out.writeByteArrayNoTag(put.value());
-      }
-      case Batch.Delete delete -> start(DELETE, delete.column(), delete.key(), out);
-      case Batch.Clear(var range) -> {
-        start(DELETE_RANGE, range.column(), range.from(), out);
-        out.writeByteArrayNoTag(range.to());
-      }
-    }
+  private int begin(byte tag, Column column, byte[] key, byte[] into, int at) {
+    into[at] = tag;
+    into[at + 1] = family(column);
+    return field(key, into, at + TAG_AND_FAMILY_BYTES);
   }
 
-  private void start(byte tag, Column column, byte[] key, CodedOutputStream out)
-      throws IOException {
-    out.write(tag);
-    out.writeUInt32NoTag(familyIds[column.ordinal()]);
-    out.writeByteArrayNoTag(key);
+  private static int field(byte[] bytes, byte[] into, int start) {
+    int at = start;
+    int length = bytes.length;
+    for (; length >= 0x80; length >>>= 7) {
+      into[at++] = (byte) (length | 0x80);
+    }
+    into[at++] = (byte) length;
+    System.arraycopy(bytes, 0, into, at, bytes.length);
+    return at + bytes.length;
   }
 }

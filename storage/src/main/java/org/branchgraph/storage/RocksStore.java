@@ -3,6 +3,7 @@ package org.branchgraph.storage;
 import java.io.IOError;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Tuning tuning;
   private final RocksDB db;
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
-  private final BatchEncoder encoder;
+  private final WriteBuffer buffer;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions onePosition = new ReadOptions().setPrefixSameAsStart(true);
 
@@ -43,7 +44,8 @@ public final class RocksStore implements Store, AutoCloseable {
     for (int i = 0; i < handles.size(); i++) {
       families.put(Tuning.COLUMNS.get(i), handles.get(i));
     }
-    encoder = new BatchEncoder(column -> family(column).getID());
+    BatchEncoder encoder = new BatchEncoder(column -> family(column).getID());
+    buffer = new WriteBuffer(encoder, tuning.arenaBytes(), this::writeEncoded);
   }
 
   /**
@@ -74,6 +76,11 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(Column column, byte[] key) {
+    KeyRange only = new KeyRange(column, key, Arrays.copyOf(key, key.length + 1));
+    return buffer.get(only, () -> getStored(column, key));
+  }
+
+  private byte @Nullable [] getStored(Column column, byte[] key) {
     try {
       return db.get(family(column), key);
     } catch (RocksDBException e) {
@@ -83,6 +90,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public Cursor scan(KeyRange range) {
+    return buffer.scan(range, () -> scanStored(range));
+  }
+
+  private Cursor scanStored(KeyRange range) {
     ColumnFamilyHandle family = family(range.column());
     if (Tuning.liesInOnePosition(range)) {
       return new RocksCursor(db.newIterator(family, onePosition), range, () -> {});
@@ -92,7 +103,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public Cursor scanOnce(KeyRange range) {
-    return scan(range, new ReadOptions().setFillCache(false));
+    return buffer.scan(range, () -> scan(range, new ReadOptions().setFillCache(false)));
   }
 
   private Cursor scan(KeyRange range, ReadOptions options) {
@@ -110,10 +121,11 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void write(Batch batch) {
-    if (batch.changes().isEmpty()) {
-      return;
-    }
-    try (WriteBatch encoded = new WriteBatch(encoder.encode(batch))) {
+    buffer.write(batch);
+  }
+
+  private void writeEncoded(byte[] batch) {
+    try (WriteBatch encoded = new WriteBatch(batch)) {
       db.write(unlogged, encoded);
     } catch (RocksDBException e) {
       throw new IOError(e);
@@ -122,6 +134,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void flush() {
+    buffer.drain();
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       db.flush(options, List.copyOf(families.values()));
     } catch (RocksDBException e) {
@@ -149,6 +162,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void reclaim(KeyRange range) {
+    buffer.drain();
     compact(range.column(), range.from(), range.to());
     if (range.column() == Column.CONTENT) {
       repackBlobs();
@@ -222,6 +236,7 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Drops what was not flushed, as a crash does. Nothing may be using the store. */
   @Override
   public void close() {
+    buffer.close();
     db.close();
     unlogged.close();
     onePosition.close();

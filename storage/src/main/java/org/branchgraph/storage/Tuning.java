@@ -60,17 +60,23 @@ final class Tuning implements AutoCloseable {
             && ByteBuffer.wrap(to).getLong() == ByteBuffer.wrap(from).getLong() + 1);
   }
 
+  /** The size of each of the {@link WriteBuffer}'s arenas, which are on the heap. */
+  int arenaBytes() {
+    return (int) bufferBytes / 4;
+  }
+
   DBOptions database() {
     return own(new DBOptions())
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setAtomicFlush(true)
+        // There is one writer, and only its kind of insert profits from sorted keys.
+        .setAllowConcurrentMemtableWrite(false)
         .setAvoidFlushDuringShutdown(true)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxBackgroundJobs(Math.clamp(cores, 2, 8))
         .setMaxFileOpeningThreads(Math.clamp(cores, 1, 8))
-        // Spinning would take time from the lanes, which have the cores' best use.
-        .setEnableWriteThreadAdaptiveYield(false)
+
         // Steady writeback keeps a large flush from holding up the log's fsync.
         .setBytesPerSync(MIB)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

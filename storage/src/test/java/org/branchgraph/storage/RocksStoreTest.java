@@ -8,12 +8,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -104,6 +108,56 @@ class RocksStoreTest {
           .isInstanceOf(IOError.class)
           .cause()
           .matches(RocksStore::isCorruption);
+    }
+  }
+
+  @Test
+  void behavesAsSortedMapsWhenBatchesOutgrowTheBuffer() {
+    var expected = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    try (RocksStore store = open()) {
+      for (int step = 0; step < 300; step++) {
+        Batch batch = new Batch();
+        for (int i = random.nextInt(step % 10 == 0 ? 9_000 : 900); i > 0; i--) {
+          byte[] key = randomKey();
+          expected.put(key, bytes(random.nextInt(40)));
+          batch.put(Column.GRAPH, key, expected.get(key));
+        }
+        store.write(batch);
+        changeBoth(store, Column.GRAPH, expected);
+        compareScan(store, randomRange(Column.GRAPH), expected);
+      }
+    }
+  }
+
+  @Test
+  void aScanBesideAWriterSeesOneWholeBatchThatIsNotOld() {
+    var written = new AtomicLong();
+    try (RocksStore store = open()) {
+      Runnable writer =
+          () -> {
+            for (long round = 1; round <= 20_000; round++) {
+              Batch batch = new Batch();
+              for (int i = 0; i < 4; i++) {
+                batch.put(Column.GRAPH, position(i), position(round));
+              }
+              batch.put(Column.CONTENT, position(0), new byte[round % 500 == 0 ? 400_000 : 900]);
+              store.write(batch);
+              written.set(round);
+            }
+          };
+      var writing = CompletableFuture.runAsync(writer);
+      while (!writing.isDone()) {
+        long before = written.get();
+        List<Long> rounds = new ArrayList<>();
+        store.forEachValue(
+            KeyRange.ofPositions(Column.GRAPH, 0, 4),
+            value -> rounds.add(ByteBuffer.wrap(value).getLong()));
+        if (before > 0) {
+          assertThat(rounds).hasSize(4).containsOnly(rounds.getFirst());
+          assertThat(rounds.getFirst()).isGreaterThanOrEqualTo(before);
+        }
+      }
+      writing.join();
     }
   }
 
