@@ -6,7 +6,6 @@ import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
@@ -17,7 +16,13 @@ import org.pcollections.TreePMap;
 /** The catalog at one version, in persistent maps that share all they can with earlier editions. */
 final class Edition implements CatalogView {
   static final Edition EMPTY =
-      new Edition(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
+      new Edition(
+          0,
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          new Shortcuts());
 
   private static final String BRANCH_PATH = Table.BRANCHES.path("");
   private static final String SHARD_PATH = Table.SHARDS.path("");
@@ -27,6 +32,7 @@ final class Edition implements CatalogView {
   private final TreePMap<Integer, Row> branches;
   private final TreePMap<Integer, Shard> shards;
   private final TreePMap<Long, Shard> shardsByStart;
+  private final Shortcuts shortcuts;
   private final long retention;
   private final long horizon;
 
@@ -35,7 +41,9 @@ final class Edition implements CatalogView {
       TreePMap<String, Row> rows,
       TreePMap<Integer, Row> branches,
       TreePMap<Integer, Shard> shards,
-      TreePMap<Long, Shard> shardsByStart) {
+      TreePMap<Long, Shard> shardsByStart,
+      Shortcuts shortcuts) {
+    this.shortcuts = shortcuts;
     this.version = version;
     this.rows = rows;
     this.branches = branches;
@@ -50,21 +58,24 @@ final class Edition implements CatalogView {
     TreePMap<Integer, Row> nextBranches = branches;
     TreePMap<Integer, Shard> nextShards = shards;
     TreePMap<Long, Shard> nextStarts = shardsByStart;
+    Shortcuts nextShortcuts = shortcuts.copy();
     for (RowChange change : changes) {
       String path = change.getPath();
       Row row = change.hasValue() ? new Row(change.getVersion(), change.getValue()) : null;
       nextRows = set(nextRows, path, row);
       if (path.startsWith(BRANCH_PATH)) {
         nextBranches = set(nextBranches, idIn(path), row);
+        nextShortcuts.forgetBranch(idIn(path));
       } else if (path.startsWith(SHARD_PATH)) {
         Shard shard = row == null ? null : row.as(Table.SHARDS);
         // A shard's first position never changes.
         Shard known = shard == null ? nextShards.get(idIn(path)) : shard;
         nextStarts = known == null ? nextStarts : set(nextStarts, known.getFrom(), shard);
         nextShards = set(nextShards, idIn(path), shard);
+        nextShortcuts.forgetShards();
       }
     }
-    return new Edition(nextVersion, nextRows, nextBranches, nextShards, nextStarts);
+    return new Edition(nextVersion, nextRows, nextBranches, nextShards, nextStarts, nextShortcuts);
   }
 
   private static <K, V> TreePMap<K, V> set(TreePMap<K, V> map, K key, @Nullable V value) {
@@ -119,8 +130,12 @@ final class Edition implements CatalogView {
 
   @Override
   public @Nullable Branch branch(int id) {
+    Branch known = shortcuts.branch(id);
+    if (known != null) {
+      return known;
+    }
     Row row = branches.get(id);
-    return row == null ? null : row.as(Table.BRANCHES);
+    return row == null ? null : shortcuts.remember(row.as(Table.BRANCHES));
   }
 
   @Override
@@ -163,11 +178,11 @@ final class Edition implements CatalogView {
 
   @Override
   public Shard shardAt(long position) {
-    Map.Entry<Long, Shard> entry = shardsByStart.floorEntry(position);
-    if (entry == null || position >= entry.getValue().getTo()) {
+    Shard shard = shortcuts.shardAt(position, shardsByStart);
+    if (shard == null) {
       throw NoBranch.anyMore();
     }
-    return entry.getValue();
+    return shard;
   }
 
   @Override

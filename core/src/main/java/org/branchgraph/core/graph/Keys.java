@@ -95,7 +95,7 @@ public final class Keys {
   public static boolean isRecord(ByteString key) {
     return key.size() > HASH_BYTES + 2
         && key.size() > partOffset(key)
-        && key.byteAt(partOffset(key)) < Part.values().length;
+        && Byte.toUnsignedInt(key.byteAt(partOffset(key))) < Part.COUNT;
   }
 
   /** Whether the two keys belong to one entity. */
@@ -115,7 +115,7 @@ public final class Keys {
   /** How many texts follow the part, or -1 if the bytes are not laid out as a key. */
   public static int countTexts(ByteString key) {
     int at = skipText(key, HASH_BYTES);
-    if (at >= key.size() || key.byteAt(at) < 0 || key.byteAt(at) >= Part.values().length) {
+    if (at >= key.size() || key.byteAt(at) < 0 || key.byteAt(at) >= Part.COUNT) {
       return -1;
     }
     int texts = 0;

@@ -22,6 +22,7 @@ public enum Part {
   MERGED;
 
   private static final Part[] ALL = values();
+  static final int COUNT = ALL.length;
 
   public static Part of(byte code) {
     return ALL[code];

@@ -3,7 +3,6 @@ package org.branchgraph.core.graph;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /** Turns entities and links into records, and back. */
@@ -71,24 +71,16 @@ public final class Records {
    * Folds one entity's live records, in key order, into the entity with its props sorted by name;
    * null if it has no header. Links are passed over.
    */
+  public static @Nullable Entity entity(Page records) {
+    return Messages.exists(records)
+        ? Protos.parse(Entity.parser(), Messages.entity(records))
+        : null;
+  }
+
   public static @Nullable Entity entity(String id, List<Version> versions) {
-    if (versions.isEmpty() || Keys.part(versions.getFirst().getKey()) != Part.HEADER) {
-      return null;
-    }
-    Header header = Protos.parse(Header.parser(), versions.getFirst().getValue());
-    Entity.Builder entity = Entity.newBuilder().setId(id).setType(header.getType());
-    List<Prop> props = new ArrayList<>(header.getPropsList());
-    for (Version version : versions) {
-      Part part = Keys.part(version.getKey());
-      if (part == Part.PROP) {
-        props.add(prop(version));
-      } else if (part == Part.CONTENT) {
-        entity.setContent(version.getContent());
-      } else if (part != Part.HEADER) {
-        break;
-      }
-    }
-    return entity.addAllProps(props.size() == header.getPropsCount() ? props : tidy(props)).build();
+    Entity entity = entity(Pages.of(versions, ByteString.EMPTY));
+    Invariants.check(entity == null || entity.getId().equals(id), "the entity's own records");
+    return entity;
   }
 
   /** The override that a live prop record stands for. */

@@ -50,6 +50,10 @@ public final class Slice extends ByteOutput {
     return to - from;
   }
 
+  public boolean matches(byte[] other, int otherFrom, int otherTo) {
+    return Arrays.equals(array, from, to, other, otherFrom, otherTo);
+  }
+
   public int compareTo(Slice other) {
     return Arrays.compareUnsigned(array, from, to, other.array, other.from, other.to);
   }

@@ -31,10 +31,23 @@ public final class Spans {
   }
 
   public static Span entity(String id, Part first, Part last) {
-    ByteString from = Keys.of(id, first);
-    byte[] to = from.toByteArray();
+    return upTo(Keys.of(id, first), last);
+  }
+
+  /** If the span is the start of what an entity owns, its body and outgoing links; else itself. */
+  public static Span widenedToOwned(Span span) {
+    if (!isWithinEntity(span)
+        || Keys.part(span.getFrom()) != Part.HEADER
+        || parts(span) >= 1 << Part.OUT.code()) {
+      return span;
+    }
+    return upTo(span.getFrom(), Part.OUT);
+  }
+
+  private static Span upTo(ByteString part, Part last) {
+    byte[] to = part.toByteArray();
     to[to.length - 1] = (byte) (last.code() + 1);
-    return between(from, UnsafeByteOperations.unsafeWrap(to));
+    return between(part, UnsafeByteOperations.unsafeWrap(to));
   }
 
   public static Span links(String id, boolean incoming, @Nullable String type) {
@@ -96,7 +109,7 @@ public final class Spans {
   /** Whether the span is one of the collector's records, and nothing else. */
   public static boolean isCollectors(Span span) {
     ByteString from = span.getFrom();
-    return isWithinEntity(span) && Keys.part(from).isCollectors() && span.equals(of(from));
+    return Keys.isRecord(from) && Keys.part(from).isCollectors() && span.equals(of(from));
   }
 
   /** A bound above every record of the key's entity, and below the next entity. */

@@ -29,7 +29,8 @@ public interface Frontend {
   <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline);
 
   /**
-   * Opens a stream of transactions.
+   * Opens a stream of transactions. The results of reads show only once a batch has been serialized
+   * and parsed.
    *
    * @param ended told if the node ends the stream, which it does when the token is revoked
    */

@@ -5,7 +5,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
-import org.branchgraph.api.Entities;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
@@ -112,19 +111,9 @@ final class ClientTransaction {
   private boolean operate(Transaction open, Request request, Reply.Builder reply) {
     boolean complete = true;
     switch (request.getOperationCase()) {
-      case GET -> {
-        Entities entities = reader(open).get(request.getGet());
-        reply.setEntities(entities);
-        complete = isComplete(entities, request.getGet().getIdsCount());
-      }
-      case SCAN -> {
-        reply.setEntities(reader(open).scan(request.getScan()));
-        complete = reply.getEntities().getCursor().isEmpty();
-      }
-      case LINKS -> {
-        reply.setLinks(reader(open).links(request.getLinks()));
-        complete = reply.getLinks().getCursor().isEmpty();
-      }
+      case GET -> complete = reader(open).get(request.getGet()).addTo(reply);
+      case SCAN -> complete = reader(open).scan(request.getScan()).addTo(reply);
+      case LINKS -> complete = reader(open).links(request.getLinks()).addTo(reply);
       case TRAVERSE -> {
         reply.setIds(traversals.next(reader(open), request.getTraverse(), open.deadline()));
         complete = reply.getIds().getCursor() == 0;
@@ -138,15 +127,6 @@ final class ClientTransaction {
       case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}
     }
     return request.getLast() && complete && edits == 0;
-  }
-
-  private static boolean isComplete(Entities entities, int asked) {
-    for (int i = 0; i < entities.getFoundCount(); i++) {
-      if (!entities.getFound(i).getLinks().getCursor().isEmpty()) {
-        return false;
-      }
-    }
-    return entities.getFoundCount() == asked;
   }
 
   private Committed commit(Transaction open, CommitId id) {

@@ -5,21 +5,18 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.api.Entities;
-import org.branchgraph.api.Entity;
-import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
-import org.branchgraph.api.LinkPage;
 import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.Reply;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -40,47 +37,44 @@ final class GraphReader {
     rescues = new Rescues(gateway, transaction);
   }
 
-  Entities get(Get get) {
-    List<Span> spans = new ArrayList<>();
-    for (String id : get.getIdsList()) {
+  Answer get(Get get) {
+    List<Page> pages = entityPages(get.getIdsList(), get.getLinks(), get.getContent());
+    boolean complete = pages.size() == get.getIdsCount();
+    for (Page page : pages) {
+      complete &= !get.getLinks() || page.getResume().isEmpty() || !Messages.exists(page);
+    }
+    ByteString entities =
+        Messages.entities(pages, get.getContent(), get.getLinks(), ByteString.EMPTY);
+    return new Answer(Reply.ENTITIES_FIELD_NUMBER, entities, complete);
+  }
+
+  /** The records of as many of the first entities as fit in a reply, and of one at least. */
+  private List<Page> entityPages(List<String> ids, boolean links, boolean content) {
+    List<Span> spans = new ArrayList<>(Math.min(ids.size(), RecordSource.SPANS_PER_READ));
+    for (String id : ids) {
       Limits.checkId(id);
       if (spans.size() < RecordSource.SPANS_PER_READ) {
-        spans.add(Spans.entity(id, Part.HEADER, get.getLinks() ? Part.OUT : Part.CONDEMNED));
+        spans.add(Spans.entity(id, Part.HEADER, links ? Part.OUT : Part.CONDEMNED));
       }
     }
-    Entities.Builder entities = Entities.newBuilder();
     if (spans.isEmpty()) {
       transaction.fixSnapshot();
-      return entities.build();
+      return List.of();
     }
     int limit = Math.max(ENTITY_RECORDS_MIN, PAGE_RECORDS / spans.size());
-    RecordSource source = wanted -> transaction.read(wanted, limit, get.getContent());
+    RecordSource source = wanted -> transaction.read(wanted, limit, content);
     List<Page> pages = source.readLeading(spans, Part.OUT);
     while (!rescues.rescue(pages)) {
       pages = source.readLeading(spans, Part.OUT);
     }
-    long bytes = 0;
-    for (int i = 0; i < pages.size() && bytes < REPLY_BYTES; i++) {
-      Found found = found(get.getIds(i), pages.get(i), get);
-      entities.addFound(found);
-      bytes += pages.size() > 1 ? found.getSerializedSize() : 0;
+    int fitting = 0;
+    for (long bytes = 0; fitting < pages.size() && bytes < REPLY_BYTES; fitting++) {
+      bytes += pages.get(fitting).getRecords().size();
     }
-    return entities.build();
+    return fitting == pages.size() ? pages : pages.subList(0, fitting);
   }
 
-  private Found found(String id, Page page, Get get) {
-    Entity entity = Records.entity(id, Pages.versions(page));
-    if (entity == null) {
-      return Found.getDefaultInstance();
-    }
-    // The transaction's own writes bring their content along unasked.
-    boolean unwanted = !get.getContent() && !entity.getContent().isEmpty();
-    Found.Builder found =
-        Found.newBuilder().setEntity(unwanted ? entity.toBuilder().clearContent().build() : entity);
-    return (get.getLinks() ? found.setLinks(linkPage(page, Part.OUT)) : found).build();
-  }
-
-  LinkPage links(ListLinks list) {
+  Answer links(ListLinks list) {
     Limits.checkId(list.getId());
     Limits.checkName("link type", list.getType());
     Span all =
@@ -88,7 +82,9 @@ final class GraphReader {
     int limit = list.getLimit() <= 0 ? PAGE_RECORDS : Math.min(list.getLimit(), PAGE_RECORDS);
     Page page =
         linkPages(List.of(from(list.getCursor(), all)), list.getIncoming(), limit).getFirst();
-    return linkPage(Pages.cut(page, limit), list.getIncoming() ? Part.IN : Part.OUT);
+    Page cut = Pages.cut(page, limit);
+    ByteString links = Messages.links(cut, list.getIncoming() ? Part.IN : Part.OUT);
+    return new Answer(Reply.LINKS_FIELD_NUMBER, links, cut.getResume().isEmpty());
   }
 
   /** A page of links for each span, without those from entities that the collector has taken. */
@@ -127,7 +123,7 @@ final class GraphReader {
     return source.readAll(keys.stream().map(Spans::of).toList(), Part.PARDON);
   }
 
-  Entities scan(Scan scan) {
+  Answer scan(Scan scan) {
     Span span = from(scan.getCursor(), Spans.all());
     Page page = transaction.read(List.of(span), PAGE_RECORDS, false).getFirst();
     List<ByteString> headers =
@@ -136,16 +132,13 @@ final class GraphReader {
             .filter(header -> !scan.hasType() || typeOf(header).equals(scan.getType()))
             .map(Version::getKey)
             .toList();
-    Entities.Builder entities = Entities.newBuilder().setCursor(nextHeader(page.getResume()));
-    if (!headers.isEmpty()) {
-      Get get = Get.newBuilder().addAllIds(headers.stream().map(Keys::entity).toList()).build();
-      List<Found> found = get(get).getFoundList();
-      found.stream().filter(Found::hasEntity).forEach(entities::addFound);
-      if (found.size() < headers.size()) {
-        entities.setCursor(headers.get(found.size()));
-      }
-    }
-    return entities.build();
+    List<String> ids = headers.stream().map(Keys::entity).toList();
+    List<Page> found = ids.isEmpty() ? List.of() : entityPages(ids, false, false);
+    ByteString cursor =
+        found.size() < ids.size() ? headers.get(found.size()) : nextHeader(page.getResume());
+    List<Page> existing = found.stream().filter(Messages::exists).toList();
+    ByteString entities = Messages.entities(existing, false, false, cursor);
+    return new Answer(Reply.ENTITIES_FIELD_NUMBER, entities, cursor.isEmpty());
   }
 
   /** Leaps over the rest of an entity, which may be a hub. */
@@ -166,15 +159,5 @@ final class GraphReader {
       throw INVALID_ARGUMENT.because("the cursor belongs to another listing");
     }
     return Spans.between(cursor, all.getTo());
-  }
-
-  private static LinkPage linkPage(Page page, Part part) {
-    LinkPage.Builder links = LinkPage.newBuilder().setCursor(page.getResume());
-    for (Version version : Pages.versions(page)) {
-      if (Keys.part(version.getKey()) == part) {
-        links.addLinks(Records.link(version));
-      }
-    }
-    return links.build();
   }
 }

@@ -218,7 +218,7 @@ final class Plan {
 
   /** What was read needs no check of its own, since the commit checks the read. */
   private @Nullable Entity look(String id, Page found) {
-    Entity entity = Records.entity(id, Pages.versions(found));
+    Entity entity = Records.entity(found);
     if (binding) {
       Boolean assumed = existsNow.put(id, entity != null);
       if (assumed != null && assumed && entity == null) {

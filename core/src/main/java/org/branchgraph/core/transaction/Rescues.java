@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -7,12 +8,12 @@ import java.util.Set;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.ReadRequest;
@@ -42,13 +43,14 @@ final class Rescues {
     if (!transaction.holdsWhatItReads()) {
       return true;
     }
-    List<String> flagged =
-        pages.stream()
-            .flatMap(page -> Pages.versions(page).stream())
-            .filter(Rescues::isFlag)
-            .map(flag -> Keys.entity(flag.getKey()))
-            .filter(pardoned::add)
-            .toList();
+    List<String> flagged = new ArrayList<>(0);
+    for (Page page : pages) {
+      for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+        if (isFlag(record) && pardoned.add(Keys.entity(record.key()))) {
+          flagged.add(Keys.entity(record.key()));
+        }
+      }
+    }
     if (flagged.isEmpty()) {
       return true;
     }
@@ -68,9 +70,8 @@ final class Rescues {
     }
   }
 
-  private static boolean isFlag(Version version) {
-    return Keys.part(version.getKey()) == Part.CONDEMNED
-        && version.getValue().equals(Condemned.FLAGGED);
+  private static boolean isFlag(PageCursor record) {
+    return record.part() == Part.CONDEMNED && record.value().equals(Condemned.FLAGGED);
   }
 
   /** Returns those that were swept before. */

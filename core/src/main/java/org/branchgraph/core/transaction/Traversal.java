@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.IdPage;
 import org.branchgraph.api.Traverse;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 
 /** A breadth-first walk along links, which reads many entities of a level at once. */
@@ -80,9 +78,11 @@ final class Traversal {
     List<Page> pages = reader.linkPages(spans, query.getIncoming(), wanted);
     long bytes = 0;
     for (int i = 0; i < spans.size(); i++) {
-      for (Version link : Pages.versions(pages.get(i))) {
-        String id = Keys.rest(link.getKey()).get(1);
-        if (reached() < limit && seen.add(id)) {
+      for (PageCursor link = PageCursor.of(pages.get(i));
+          link.valid() && reached() < limit;
+          link.next()) {
+        String id = link.farEnd().toStringUtf8();
+        if (seen.add(id)) {
           found.addIds(id);
           nextLevel.add(id);
           bytes += OVERHEAD_BYTES_PER_ID + (long) BYTES_PER_CHARACTER * id.length();

@@ -1,104 +1,160 @@
 package org.branchgraph.core.view;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Slice;
 import org.branchgraph.core.graph.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What forks inherit of single entities, which never changes. A page is kept with the stamps
  * between which it is known to hold, so that forks made at different stamps share it. One for each
- * node.
+ * node, and thread-safe.
+ *
+ * <p>Every read and commit on a fork looks here, so a page has only a few slots to be in, and a hit
+ * takes no lock and writes nothing shared. A general cache cost twice the misses in memory.
  */
 public final class InheritedCache {
-  private static final int INTERVALS_MAX = 4;
-  private static final int ENTRY_OVERHEAD_BYTES = 250;
+  private static final int WAYS = 4;
+  private static final int BYTES_PER_SLOT = 400;
+  private static final int ENTRY_OVERHEAD_BYTES = 80;
 
-  /** The table is made large at once, since growing it stops every lane for up to 200 ms. */
-  private static final int BYTES_PER_SLOT = 512;
+  /** Its bytes are the span's two ends, the key to resume at, and the records. */
+  private static final class Entry {
+    final int hash;
+    final int layer;
+    final long from;
+    final long until;
+    final int count;
+    final int spanTo;
+    final int resume;
+    final int records;
+    final byte[] bytes;
 
-  /** The page is kept serialized: the JVM's pauses grow with the objects that it has to move. */
-  private record Entry(ByteString page, long from, long until, @Nullable Entry older) {
-    int bytes() {
-      return ENTRY_OVERHEAD_BYTES + page.size() + (older == null ? 0 : older.bytes());
+    /** Since it was last considered for eviction. Races only cost a page its place. */
+    boolean used;
+
+    Entry(Layer layer, Span span, Page page, long from, long until) {
+      this.layer = layer.id();
+      this.from = from;
+      this.until = until;
+      hash = hash(layer, span);
+      count = page.getCount();
+      spanTo = span.getFrom().size();
+      resume = spanTo + span.getTo().size();
+      records = resume + page.getResume().size();
+      ByteBuffer all = ByteBuffer.allocate(records + page.getRecords().size());
+      span.getFrom().copyTo(all);
+      span.getTo().copyTo(all);
+      page.getResume().copyTo(all);
+      page.getRecords().copyTo(all);
+      bytes = all.array();
     }
 
-    /** The first few, without the one that begins at this stamp. */
-    @Nullable Entry keep(int count, long replacedFrom) {
-      if (from == replacedFrom) {
-        return older == null ? null : older.keep(count, replacedFrom);
-      }
-      Entry rest = older == null || count == 1 ? null : older.keep(count - 1, replacedFrom);
-      return new Entry(page, from, until, rest);
+    boolean isOf(int wantedHash, Layer wanted, Span span) {
+      return hash == wantedHash
+          && layer == wanted.id()
+          && Slice.of(span.getFrom()).matches(bytes, 0, spanTo)
+          && Slice.of(span.getTo()).matches(bytes, spanTo, resume);
+    }
+
+    Page page() {
+      ByteString next = UnsafeByteOperations.unsafeWrap(bytes, resume, records - resume);
+      return Pages.of(bytes, records, bytes.length, count, next);
+    }
+
+    boolean takeSecondChance() {
+      boolean spared = used;
+      used = false;
+      return spared;
     }
   }
 
   final LayerFilters filters;
-
-  private final Cache<ByteString, Entry> cache;
+  private final AtomicReferenceArray<@Nullable Entry> slots;
+  private final AtomicLong freeBytes;
+  private final AtomicInteger hand = new AtomicInteger();
+  private final long entryBytesMax;
 
   public InheritedCache(long bytes) {
     filters = new LayerFilters(bytes / 8);
-    cache =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .initialCapacity(Ints.saturatedCast(bytes / BYTES_PER_SLOT))
-            .maximumWeight(bytes - bytes / 8)
-            .<ByteString, Entry>weigher((key, entry) -> key.size() + entry.bytes())
-            .build();
+    freeBytes = new AtomicLong(bytes - bytes / 8);
+    entryBytesMax = bytes / 16;
+    int wanted = Math.clamp(bytes / BYTES_PER_SLOT, WAYS, 1 << 28);
+    slots = new AtomicReferenceArray<>(HashCommon.nextPowerOfTwo(wanted));
   }
 
   /** The span as seen from the layer, with all that lies below it. */
   @Nullable Page get(Layer layer, Span span) {
-    for (Entry entry = cache.getIfPresent(key(layer, span)); entry != null; entry = entry.older()) {
-      if (entry.from() <= layer.stamp() && layer.stamp() <= entry.until()) {
-        return parse(entry.page());
+    int hash = hash(layer, span);
+    for (int way = 0; way < WAYS; way++) {
+      Entry entry = slots.get(slot(hash, way));
+      if (entry != null
+          && entry.from <= layer.stamp()
+          && layer.stamp() <= entry.until
+          && entry.isOf(hash, layer, span)) {
+        if (!entry.used) {
+          entry.used = true;
+        }
+        return entry.page();
       }
     }
     return null;
   }
 
   void put(Layer layer, Span span, Page page, long from, long until) {
-    ByteString bytes = page.toByteString();
-    cache
-        .asMap()
-        .compute(
-            key(layer, span),
-            (key, known) ->
-                new Entry(
-                    bytes,
-                    from,
-                    until,
-                    known == null ? null : known.keep(INTERVALS_MAX - 1, from)));
-  }
-
-  private static Page parse(ByteString bytes) {
-    if (bytes.isEmpty()) {
-      return Page.getDefaultInstance();
+    if (page.getRecords().size() > entryBytesMax) {
+      return;
     }
-    CodedInputStream input = bytes.newCodedInput();
-    input.enableAliasing(true);
-    try {
-      return Page.parseFrom(input);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    Entry entry = new Entry(layer, span, page, from, until);
+    replace(placeFor(entry, layer, span), entry);
+    while (freeBytes.get() < 0) {
+      int slot = hand.getAndIncrement() & (slots.length() - 1);
+      Entry passed = slots.get(slot);
+      if (passed != null && !passed.takeSecondChance()) {
+        replace(slot, null);
+      }
     }
   }
 
-  private static ByteString key(Layer layer, Span span) {
-    ByteString from = span.getFrom();
-    ByteBuffer key = ByteBuffer.allocate(2 * Integer.BYTES + from.size() + span.getTo().size());
-    key.putInt(layer.id()).putInt(from.size());
-    from.copyTo(key);
-    span.getTo().copyTo(key);
-    return UnsafeByteOperations.unsafeWrap(key.array());
+  /** The slot of the same page with a shorter life, or else an empty one, or else an unused one. */
+  private int placeFor(Entry entry, Layer layer, Span span) {
+    int empty = -1;
+    for (int way = 0; way < WAYS; way++) {
+      Entry known = slots.get(slot(entry.hash, way));
+      if (known == null) {
+        empty = empty < 0 ? way : empty;
+      } else if (known.from == entry.from && known.isOf(entry.hash, layer, span)) {
+        return slot(entry.hash, way);
+      }
+    }
+    for (int way = 0; way < WAYS && empty < 0; way++) {
+      Entry known = slots.get(slot(entry.hash, way));
+      empty = known == null || !known.takeSecondChance() ? way : -1;
+    }
+    return slot(entry.hash, empty < 0 ? WAYS - 1 : empty);
+  }
+
+  private void replace(int slot, @Nullable Entry entry) {
+    freeBytes.addAndGet(weight(slots.getAndSet(slot, entry)) - weight(entry));
+  }
+
+  private static long weight(@Nullable Entry entry) {
+    return entry == null ? 0 : ENTRY_OVERHEAD_BYTES + entry.bytes.length;
+  }
+
+  private int slot(int hash, int way) {
+    return (hash * WAYS + way) & (slots.length() - 1);
+  }
+
+  private static int hash(Layer layer, Span span) {
+    return HashCommon.mix(span.getFrom().hashCode() * 31 + layer.id());
   }
 }

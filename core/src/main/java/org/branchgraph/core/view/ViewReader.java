@@ -9,6 +9,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReadReply;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.shard.Router;
@@ -64,13 +65,20 @@ public final class ViewReader {
   /** Starts reading a view's inherited layers. */
   public InheritedRead inherited(
       List<Layer> below, List<Span> spans, int limit, boolean content, Deadline deadline) {
-    return new InheritedRead(
-        below,
-        spans,
-        content ? null : cache,
-        (layer, span) -> cache.filters.mayHave(layer, span, lane, part -> firstPage(layer, part)),
-        (layer, missing) ->
-            lane.spawn(() -> readLayer(layer.request(missing, limit, content).build(), deadline)));
+    InheritedRead.Source source =
+        new InheritedRead.Source() {
+          @Override
+          public boolean mayHave(Layer layer, Span span) {
+            return cache.filters.mayHave(layer, span, lane, part -> firstPage(layer, part));
+          }
+
+          @Override
+          public Promise<ReadReply> ask(Layer layer, List<Span> missing, int most) {
+            return lane.spawn(
+                () -> readLayer(layer.request(missing, most, content).build(), deadline));
+          }
+        };
+    return new InheritedRead(below, spans, limit, content ? null : cache, source);
   }
 
   private Page firstPage(Layer layer, Span span) {

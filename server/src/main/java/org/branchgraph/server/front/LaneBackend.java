@@ -9,6 +9,7 @@ import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.console.Backend;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -46,7 +47,7 @@ final class LaneBackend implements Backend {
         frontend.open(token, batch -> batch.getRepliesList().forEach(reply::complete), reply::fail);
     try {
       stream.receive(Requests.newBuilder().addRequests(request).build());
-      return reply.await(deadline, "a read");
+      return Protos.parse(Reply.parser(), reply.await(deadline, "a read").toByteString());
     } finally {
       stream.close();
     }

@@ -9,6 +9,7 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
+import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -103,7 +104,8 @@ final class Connection {
                 }));
   }
 
-  private void carryBack(Replies replies) {
+  private void carryBack(Replies sent) {
+    Replies replies = Protos.parse(Replies.parser(), sent.toByteString());
     lane.execute(
         () -> {
           now = Math.max(now, replies.getNow());

@@ -1,0 +1,71 @@
+package org.branchgraph.core.catalog;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Flat copies of what every request looks up in an edition, several times, since each walk down a
+ * persistent tree misses the processor's cache. They fill as they are used. Thread-safe.
+ */
+final class Shortcuts {
+  private static final int BRANCH_SLOTS = 8192;
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Branch[].class);
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Ranges(long[] starts, Shard[] shards) {}
+
+  private final @Nullable Branch[] branches;
+  private volatile @Nullable Ranges ranges;
+
+  Shortcuts() {
+    this(new Branch[BRANCH_SLOTS], null);
+  }
+
+  private Shortcuts(@Nullable Branch[] branches, @Nullable Ranges ranges) {
+    this.branches = branches;
+    this.ranges = ranges;
+  }
+
+  /** For the next edition, which must forget what it changes before anyone uses it. */
+  Shortcuts copy() {
+    return new Shortcuts(branches.clone(), ranges);
+  }
+
+  void forgetBranch(int id) {
+    branches[slot(id)] = null;
+  }
+
+  void forgetShards() {
+    ranges = null;
+  }
+
+  @Nullable Branch branch(int id) {
+    Branch branch = (Branch) SLOT.getAcquire(branches, slot(id));
+    return branch != null && branch.getId() == id ? branch : null;
+  }
+
+  Branch remember(Branch branch) {
+    SLOT.setRelease(branches, slot(branch.getId()), branch);
+    return branch;
+  }
+
+  @Nullable Shard shardAt(long position, SortedMap<Long, Shard> byStart) {
+    Ranges known = ranges;
+    if (known == null) {
+      long[] starts = byStart.keySet().stream().mapToLong(Long::longValue).toArray();
+      known = new Ranges(starts, byStart.values().toArray(Shard[]::new));
+      ranges = known;
+    }
+    int found = Arrays.binarySearch(known.starts(), position);
+    int floor = found < 0 ? -found - 2 : found;
+    return floor < 0 || position >= known.shards()[floor].getTo() ? null : known.shards()[floor];
+  }
+
+  private static int slot(int id) {
+    return HashCommon.mix(id) & (BRANCH_SLOTS - 1);
+  }
+}

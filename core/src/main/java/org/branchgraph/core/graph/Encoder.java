@@ -1,0 +1,106 @@
+package org.branchgraph.core.graph;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+
+/**
+ * Writes protobuf fields into an array that is known to be large enough. All the fields here have a
+ * length, and a number that fits in one byte.
+ */
+final class Encoder {
+  /** The most that a field takes beyond its bytes. */
+  static final int FIELD_BYTES_MAX = 6;
+
+  private static final int MORE = 0x80;
+
+  private final byte[] out;
+  private int size;
+
+  Encoder(int bytesMax) {
+    out = new byte[bytesMax];
+  }
+
+  /** Where the bytes of the field that is encoded here start. */
+  static int start(byte[] message, int field) {
+    int at = field + 1;
+    while (message[at] < 0) {
+      at++;
+    }
+    return at + 1;
+  }
+
+  static int end(byte[] message, int field) {
+    int start = start(message, field);
+    int length = 0;
+    for (int at = start - 1; at > field; at--) {
+      length = length << 7 | message[at] & (MORE - 1);
+    }
+    return start + length;
+  }
+
+  static int number(byte[] message, int field) {
+    return WireFormat.getTagFieldNumber(message[field]);
+  }
+
+  /** What a field with so many bytes takes. Empty ones are left out. */
+  static int sizeOf(int length) {
+    return length == 0 ? 0 : 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+  }
+
+  void field(int number, byte[] from, int start, int end) {
+    if (end > start) {
+      header(number, end - start);
+      System.arraycopy(from, start, out, size, end - start);
+      size += end - start;
+    }
+  }
+
+  void field(int number, ByteString bytes) {
+    Slice slice = Slice.of(bytes);
+    field(number, slice.array, slice.from, slice.to);
+  }
+
+  /** Copies an encoded field under another number, and returns where it ended. */
+  int copyAs(int number, byte[] message, int field) {
+    int end = end(message, field);
+    System.arraycopy(message, field, out, size, end - field);
+    out[size] = tag(number);
+    size += end - field;
+    return end;
+  }
+
+  /** Starts a field whose bytes follow. */
+  void header(int number, int length) {
+    out[size++] = tag(number);
+    int rest = length;
+    for (; rest >= MORE; rest >>>= 7) {
+      out[size++] = (byte) (rest | MORE);
+    }
+    out[size++] = (byte) rest;
+  }
+
+  /** Starts a field whose length is not known until {@link #close}. */
+  int open(int number) {
+    out[size] = tag(number);
+    size += FIELD_BYTES_MAX;
+    return size;
+  }
+
+  /** The length fills all the room that was left for it, which protobuf allows. */
+  void close(int opened) {
+    int length = size - opened;
+    for (int at = opened - FIELD_BYTES_MAX + 1; at < opened; at++, length >>>= 7) {
+      out[at] = (byte) (at < opened - 1 ? length | MORE : length);
+    }
+  }
+
+  ByteString build() {
+    return UnsafeByteOperations.unsafeWrap(out, 0, size);
+  }
+
+  private static byte tag(int number) {
+    return (byte) (number << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+  }
+}
