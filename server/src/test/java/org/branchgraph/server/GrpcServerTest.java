@@ -21,6 +21,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import java.io.ByteArrayInputStream;
@@ -28,9 +29,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.branchgraph.api.Accepted;
 import org.branchgraph.api.ClusterGrpc;
@@ -60,6 +63,13 @@ class GrpcServerTest {
   private static final String HOST = "127.0.0.1";
   private static final String TOKEN = "secret";
 
+  private static final long HEAP_BYTES = 1 << 30;
+
+  /** Twice this fits in the eighth of the heap that requests may take, and thrice does not. */
+  private static final int LARGE_BYTES = 50 << 20;
+
+  private final Semaphore largeReceived = new Semaphore(0);
+  private final List<Runnable> heldBack = new ArrayList<>();
   private final Lanes lanes = new Lanes(1, 1);
   private final CountDownLatch streamClosed = new CountDownLatch(1);
   private GrpcServer server;
@@ -74,7 +84,8 @@ class GrpcServerTest {
             new InetSocketAddress(HOST, 0),
             Credentials.identity(host),
             List.of(new Echo()),
-            new Metrics());
+            new Metrics(),
+            HEAP_BYTES);
     var trust = TlsChannelCredentials.newBuilder().trustManager(host.resolve("ca.pem").toFile());
     channel = Grpc.newChannelBuilderForAddress(HOST, server.port(), trust.build()).build();
   }
@@ -137,12 +148,52 @@ class GrpcServerTest {
   }
 
   @Test
+  void refusesALargeMessageWhileOthersFillTheNodeButServesSmallOnes() throws Exception {
+    var first = sessionWithALargeRequest();
+    var second = sessionWithALargeRequest();
+    largeReceived.acquire(2);
+
+    var refused = sessionWithALargeRequest();
+    assertThatThrownBy(refused::read).hasMessageContaining("UNAVAILABLE: this node holds too many");
+    String large = "x".repeat(LARGE_BYTES);
+    assertThatThrownBy(() -> retire(with(TOKEN), large)).hasMessageContaining("UNAVAILABLE");
+    var zipping = ClusterGrpc.newBlockingStub(with(TOKEN)).withCompression("gzip");
+    assertThatThrownBy(() -> zipping.retireNode(RetireRequest.newBuilder().setNode(large).build()))
+        .hasMessageContaining("UNAVAILABLE");
+    assertThat(retire(with(TOKEN), "")).isNotNull();
+    second.write(Requests.newBuilder().addRequests(Request.newBuilder().setId(7)).build());
+    assertThat(second.read().getReplies(0).getId()).isEqualTo(7);
+
+    lanes.all().getFirst().execute(() -> heldBack.forEach(Runnable::run));
+    assertThat(first.read().getRepliesCount()).isOne();
+    assertThatThrownBy(() -> retire(with(TOKEN), large)).hasMessageContaining("NOT_FOUND");
+  }
+
+  @Test
+  void aSessionThatEndsGivesBackWhatItsRequestsHeld() throws Exception {
+    for (int round = 0; round < 4; round++) {
+      var session = sessionWithALargeRequest();
+      largeReceived.acquire();
+      session.cancel("done", null);
+    }
+    assertThat(lanes.all().getFirst().submit(heldBack::size).get()).isEqualTo(4);
+  }
+
+  @Test
   void reportsHealthToAnyone() {
     var health = HealthGrpc.newBlockingStub(channel);
     var request = HealthCheckRequest.getDefaultInstance();
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
     server.setServing(true);
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+  }
+
+  private BlockingClientCall<Requests, Replies> sessionWithALargeRequest() throws Exception {
+    var session = TransactionsGrpc.newBlockingV2Stub(with(TOKEN)).session();
+    var request = Request.newBuilder().setId(1);
+    request.getGetBuilder().addIds("x".repeat(LARGE_BYTES));
+    session.write(Requests.newBuilder().addRequests(request).build());
+    return session;
   }
 
   private static Accepted retire(Channel via, String node) {
@@ -214,7 +265,13 @@ class GrpcServerTest {
         @Override
         public void receive(Requests requests) {
           Reply.Builder reply = Reply.newBuilder().setId(requests.getRequests(0).getId());
-          replies.accept(Replies.newBuilder().addReplies(reply).build());
+          Runnable answer = () -> replies.accept(Replies.newBuilder().addReplies(reply).build());
+          if (requests.getSerializedSize() < LARGE_BYTES) {
+            answer.run();
+          } else {
+            heldBack.add(answer);
+            largeReceived.release();
+          }
         }
 
         @Override

@@ -36,6 +36,7 @@ public final class GrpcServer implements AutoCloseable {
   /** A transaction's 64 MiB may come in one request. */
   private static final int MESSAGE_BYTES_MAX = 96 << 20;
 
+  private static final int INTAKES_PER_HEAP = 8;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
   private static final int UNARY_CALLS_MAX = 4096;
@@ -57,8 +58,22 @@ public final class GrpcServer implements AutoCloseable {
       List<Frontend> frontends,
       Metrics metrics)
       throws IOException {
+    this(address, identity, frontends, metrics, Runtime.getRuntime().maxMemory());
+  }
+
+  /** Lets requests take a share of that much heap. */
+  public GrpcServer(
+      InetSocketAddress address,
+      @Nullable TlsIdentity identity,
+      List<Frontend> frontends,
+      Metrics metrics,
+      long heapBytes)
+      throws IOException {
     this.frontends = frontends;
     this.metrics = metrics;
+    Intake intake = new Intake(Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP));
+    metrics.gauge(
+        "request_bytes", "Of requests that are arriving or unanswered", intake::heldBytes);
     setServing(false);
     int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
     loops =
@@ -73,6 +88,7 @@ public final class GrpcServer implements AutoCloseable {
             .directExecutor()
             .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MESSAGE_BYTES_MAX)
+            .addStreamTracerFactory(intake)
             .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION_MAX)
             .keepAliveTime(60, SECONDS)
             .keepAliveTimeout(60, SECONDS)

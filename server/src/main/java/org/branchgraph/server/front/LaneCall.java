@@ -1,5 +1,7 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import com.google.common.base.Ascii;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -23,6 +25,7 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
   final ServerCall<Q, R> call;
   final Lane lane;
   final String token;
+  final Intake.Share share = Intake.currentShare();
   private boolean headersSent;
   private boolean over;
 
@@ -30,6 +33,11 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
     this.call = call;
     this.lane = lane;
     this.token = Bearer.token(headers.get(AUTHORIZATION));
+    share.onRefusal(() -> lane.execute(this::refuse));
+  }
+
+  private void refuse() {
+    fail(UNAVAILABLE.because("this node holds too many bytes of requests; try again shortly"));
   }
 
   /** Runs on the lane, once, however the call ends. */

@@ -18,6 +18,7 @@ final class SessionCall extends LaneCall<Requests, Replies> {
 
   private final Frontend frontend;
   private final Metrics.Session meter;
+  private final HeavyBatches heavy = new HeavyBatches(share);
   private Frontend.@Nullable Stream stream;
   private int batchesOwed = BATCHES_AHEAD;
 
@@ -45,9 +46,11 @@ final class SessionCall extends LaneCall<Requests, Replies> {
 
   @Override
   public void onMessage(Requests requests) {
+    long bytes = share.endMessage();
     inFiber(
         () -> {
           if (stream != null) {
+            heavy.received(requests, bytes);
             meter.received(requests);
             stream.receive(requests);
             batchesOwed++;
@@ -67,6 +70,7 @@ final class SessionCall extends LaneCall<Requests, Replies> {
   }
 
   private void reply(Replies replies) {
+    heavy.replied(replies);
     meter.replied(replies);
     send(replies);
   }

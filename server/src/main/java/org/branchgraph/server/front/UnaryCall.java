@@ -75,7 +75,9 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   }
 
   private void answer(Q request) {
-    if (!places.tryAcquire()) {
+    if (isOver()) {
+      return;
+    } else if (!places.tryAcquire()) {
       throw UNAVAILABLE.because("the node has too many calls under way; try again shortly");
     }
     try {
