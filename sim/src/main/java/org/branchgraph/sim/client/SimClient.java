@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One user's access to a cluster. Any number of the script's fibers may share it. */
 public final class SimClient {
+  private static final long RETURN_MILLIS = 250;
   private static final long GRACE_MILLIS = 500;
   private static final long RETRY_MILLIS = 50;
 
@@ -181,7 +182,8 @@ public final class SimClient {
 
   /** Returns null if the connection ended or stayed silent, and then gives it up. */
   @Nullable Reply exchange(Connection via, Request.Builder request) {
-    request.setTimeoutMillis((int) timeoutMillis);
+    // As the real clients do, it leaves time for the way back.
+    request.setTimeoutMillis((int) (timeoutMillis - Math.min(timeoutMillis / 4, RETURN_MILLIS)));
     try {
       return via.send(request).await(lane.deadline(timeoutMillis + GRACE_MILLIS), "a reply");
     } catch (Failure failure) {

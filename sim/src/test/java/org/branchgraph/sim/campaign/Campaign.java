@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Inspector;
@@ -36,8 +37,9 @@ final class Campaign {
 
   private static final long STORM_MILLIS = 25_000;
   private static final long CALM_MILLIS = 3000;
-  private static final int USERS = 5;
+  private static final int USERS = 6;
   private static final int PASSES_MAX = 4;
+  private static final int STEADY_SHARDS_MAX = 16;
   private static final int COMMITS_IN_CALM_MIN = 10;
   private static final Set<Fault> HARMLESS =
       Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
@@ -87,7 +89,8 @@ final class Campaign {
     if (collects()) {
       demandCollection();
     }
-    history.judge(main.id(), first, this::ranConnected, tx -> troubleAround(tx).isEmpty());
+    history.judge(
+        main.id(), first, hasFewShards(), this::ranConnected, tx -> troubleAround(tx).isEmpty());
   }
 
   private void setUp() {
@@ -107,13 +110,19 @@ final class Campaign {
       mix.add(world.pick(recorded));
     }
     for (int i = 0; i < USERS; i++) {
-      startUser(mix, 300);
+      startUser(mix, 250);
     }
     startUser(List.of(branching), 3000);
     if (collects()) {
       startUser(List.of(garbage), 200);
       startUser(List.of(user -> user.client().collect(false)), world.pick(List.of(500L, 3000L)));
     }
+  }
+
+  /** On more, no strong snapshot is steady. */
+  private boolean hasFewShards() {
+    CatalogView map = cluster.leaderOf(0).gateway().catalog().view();
+    return map.branches().allMatch(each -> map.shardsOf(each.getId()).size() <= STEADY_SHARDS_MAX);
   }
 
   private boolean collects() {
@@ -184,8 +193,8 @@ final class Campaign {
       // Revivals and the collector may still be committing.
       ErrorCode outcome;
       do {
-        outcome = ClientError.codeOf(() -> audit(user.strong()));
-      } while (outcome == ErrorCode.CONFLICT);
+        outcome = ClientError.codeOf(() -> audit(user.steady()));
+      } while (outcome == ErrorCode.CONFLICT && collects() && !hasFewShards());
       assertThat(outcome).as("the error of a read in calm").isNull();
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
       workloads.forEach(workload -> workload.finish(user));

@@ -53,7 +53,12 @@ final class History {
     }
   }
 
-  void judge(int main, Graph first, Predicate<Recorded> ranConnected, Predicate<Recorded> ranCalm) {
+  void judge(
+      int main,
+      Graph first,
+      boolean fewShards,
+      Predicate<Recorded> ranConnected,
+      Predicate<Recorded> ranCalm) {
     replay(main, 0, first);
     for (Fork fork : forks) {
       requireHolds(fork, fork.parent(), fork.stamp(), acknowledgedBefore(fork.askedMillis()));
@@ -62,7 +67,7 @@ final class History {
     }
     for (Recorded tx : transactions) {
       checkSnapshot(tx);
-      checkFreshness(tx, ranConnected.test(tx), ranCalm.test(tx));
+      checkFreshness(tx, fewShards, ranConnected.test(tx), ranCalm.test(tx));
       checkOrderOfOwnCommits(tx);
     }
     for (Reflection seen : reflections) {
@@ -104,7 +109,7 @@ final class History {
   private static Graph replay(Recorded tx, Graph graph) {
     for (int done = 0; done <= tx.edits.size(); done++) {
       for (Reading reading : tx.readings) {
-        if (tx.level == Level.STRONG && reading.editsBefore() == done) {
+        if (tx.level.isStrong() && reading.editsBefore() == done) {
           requireAnswer(tx, reading, graph, "its commit");
         }
       }
@@ -125,12 +130,18 @@ final class History {
     }
   }
 
-  private void checkFreshness(Recorded tx, boolean connected, boolean calm) {
-    if (tx.level == Level.STRONG) {
+  private void checkFreshness(Recorded tx, boolean fewShards, boolean connected, boolean calm) {
+    if (tx.snapshot == 0) {
+      return;
+    }
+    int branch = tx.branch.id();
+    if (tx.level == Level.STEADY && fewShards) {
+      requireHolds(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis));
+    } else if (tx.level.isStrong()) {
       requireSees(tx, acknowledgedBefore(tx.beganMillis));
     } else if (tx.level == Level.WEAK && connected) {
-      requireSees(tx, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
-      requireSees(tx, earlierOwn(tx).and(unused -> calm));
+      requireHolds(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
+      requireHolds(tx, branch, tx.snapshot, earlierOwn(tx).and(unused -> calm));
     }
   }
 
@@ -140,7 +151,7 @@ final class History {
     }
   }
 
-  /** None of those commits may lie above the snapshot and change what the transaction read. */
+  /** A snapshot that moves forward passes only the commits that change what it has read. */
   private void requireSees(Recorded tx, Predicate<Recorded> due) {
     requireHolds(tx, tx.branch.id(), tx.snapshot, due.and(commit -> changesAnswer(commit, tx)));
   }

@@ -15,9 +15,16 @@ import org.branchgraph.sim.world.World;
 /** A transaction that remembers what it sent and what it got. */
 final class Recorded implements Edits {
   enum Level {
+    /** As in the clients' {@code run}: its snapshot may move forward. */
     STRONG,
+    /** Strong, and the first read fixes the snapshot. */
+    STEADY,
     WEAK,
-    PAST
+    PAST;
+
+    boolean isStrong() {
+      return this == STRONG || this == STEADY;
+    }
   }
 
   /** An answer, given after so many of the transaction's own edits. */

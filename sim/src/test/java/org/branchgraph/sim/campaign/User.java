@@ -28,9 +28,16 @@ record User(
 
   /** Now and then it claims to be a retry, which makes it queue for what it reads. */
   Recorded strong() {
+    if (world.chance(0.3)) {
+      return steady();
+    }
     int retries = world.chance(0.2) ? 1 + world.random().nextInt(3) : 0;
     return record(
         Level.STRONG, branch.begin(Begin.newBuilder().setStrong(true).setRetries(retries)));
+  }
+
+  Recorded steady() {
+    return record(Level.STEADY, branch.begin(Begin.newBuilder().setStrong(true).setSteady(true)));
   }
 
   Recorded weak() {

@@ -7,10 +7,13 @@ import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 import static org.branchgraph.api.ErrorCode.STILL_LINKED;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.branchgraph.api.BranchInfo;
@@ -50,10 +53,23 @@ class ModelTest {
             new Run(world, Shapes.any(world).withRetention(RETENTION_MILLIS)).playWithCollection());
   }
 
-  /** A branch, and what it held at each stamp at which that changed. */
-  private record Line(SimBranch branch, NavigableMap<Long, Graph> states) {
+  /**
+   * A branch, and what it held at each stamp at which that changed, and what it has inherited and
+   * never changed.
+   */
+  private record Line(SimBranch branch, NavigableMap<Long, Graph> states, Set<String> untouched) {
     Line(SimBranch branch, long stamp, Graph graph) {
-      this(branch, new TreeMap<>(Map.of(stamp, graph)));
+      this(branch, new TreeMap<>(Map.of(stamp, graph)), new HashSet<>(graph.entities().keySet()));
+    }
+
+    void commit(long stamp, Graph graph) {
+      Graph before = latest();
+      untouched.removeIf(
+          id -> !Objects.equals(before.entities().get(id), graph.entities().get(id)));
+      Sets.symmetricDifference(before.links().entrySet(), graph.links().entrySet())
+          .forEach(
+              link -> untouched.removeAll(List.of(link.getKey().source(), link.getKey().target())));
+      states.put(stamp, graph);
     }
 
     Graph latest() {
@@ -120,23 +136,17 @@ class ModelTest {
     /** A round is shorter than retention, and all garbage is young at its start. */
     void playWithCollection() {
       for (int round = 0; round < 4; round++) {
-        List<Line> older = List.copyOf(lines);
         play(30);
         Set<String> wanted = union.live();
         for (int pass = 0; pass < 2; pass++) {
           world.sleep(RETENTION_MILLIS + 1000);
           assertThat(client.collect(false).getProblem()).isEmpty();
         }
-        lines.forEach(this::adoptCollection);
-        // A younger fork may keep garbage that it only inherits, since that takes no space of its
-        // own.
-        for (Line line : lines.stream().filter(older::contains).toList()) {
-          assertThat(line.latest().entities().keySet()).isSubsetOf(wanted);
-        }
+        lines.forEach(line -> adoptCollection(line, wanted));
       }
     }
 
-    private void adoptCollection(Line line) {
+    private void adoptCollection(Line line, Set<String> wanted) {
       List<Graph> left = new ArrayList<>();
       long stamp =
           line.branch()
@@ -146,11 +156,15 @@ class ModelTest {
                     left.getLast().entities().keySet().forEach(id -> tx.add(id, Map.of("age", 1)));
                   });
       Set<String> ids = left.getLast().entities().keySet();
-      assertThat(ids).containsAll(line.latest().live());
+      // Garbage that a fork only inherits may stay, since it takes no space there.
+      assertThat(ids)
+          .containsAll(line.latest().live())
+          .isSubsetOf(Sets.union(wanted, line.untouched()));
       Graph graph = line.latest().only(ids::contains);
       assertThat(left.getLast()).isEqualTo(graph);
       Edits model = graph::apply;
       ids.forEach(id -> model.add(id, Map.of("age", 1)));
+      line.untouched().clear();
       line.states().clear();
       line.states().put(stamp, graph);
     }
@@ -178,7 +192,7 @@ class ModelTest {
       } else if (edited) {
         long stamp = tx.commit();
         assertThat(stamp).isGreaterThanOrEqualTo(line.states().lastKey());
-        line.states().put(stamp, graph);
+        line.commit(stamp, graph);
         union.links().putAll(graph.links());
       } else {
         tx.commit();

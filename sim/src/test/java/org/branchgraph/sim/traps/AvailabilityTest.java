@@ -37,9 +37,7 @@ class AvailabilityTest {
           SimTransaction strong = cutOff.strong();
           setBoth(stage, strong, 2);
           assertThat(codeOf(strong::commit)).isEqualTo(UNAVAILABLE);
-          assertThat(stage.world.millis() - began)
-              .as("the timeout, and the answer's way back")
-              .isLessThan(10_010);
+          assertThat(stage.world.millis() - began).isLessThanOrEqualTo(10_000);
 
           stage.world.network().heal();
           stage.world.await(

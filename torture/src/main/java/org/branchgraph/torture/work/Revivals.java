@@ -134,6 +134,9 @@ public final class Revivals {
       Tasks.sleep(Duration.ofMillis(random.nextLong(retention.toMillis() * 3 / 2)));
       // From outside, since the transaction's own snapshot would show the ring even once swept.
       found = count(placed);
+      if (random.nextBoolean()) {
+        record(placed, Standing.HELD, ring.countRecords(tx));
+      }
       ring.attach(tx, random.nextInt(ring.size()));
       if (Patience.settle(tx).isEmpty()) {
         return false;
