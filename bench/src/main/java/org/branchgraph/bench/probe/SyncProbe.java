@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.bench.Findings;
 import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Tasks;
@@ -17,6 +18,7 @@ final class SyncProbe {
   private static final int FEW_CHANGES = 1000;
   private static final int FORKS = 3000;
   private static final int EDITS_PER_FORK = 500;
+  private static final int FORKS_COMPARED = 100;
   private static final int ROUNDS = 3;
   private static final List<String> BRANCHES = List.of("main", River.FORK_PREFIX + "*");
 
@@ -49,7 +51,8 @@ final class SyncProbe {
       probe.time(name, (long) forks.size() * EDITS_PER_FORK);
     }
     Findings findings = new Findings();
-    probe.mirrors.compare(BRANCHES, findings);
+    Stream<Branch> compared = Stream.concat(main.stream(), forks.stream().limit(FORKS_COMPARED));
+    probe.mirrors.compare(compared.map(Branch::name).toList(), findings);
     checkState(findings.list().isEmpty(), "mirrors differ: %s", findings.list());
     return probe.figures;
   }

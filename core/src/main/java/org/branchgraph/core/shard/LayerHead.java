@@ -119,7 +119,7 @@ final class LayerHead {
         byte[] key = cursor.key();
         if (Side.of(key) == side) {
           newest.add(key, cursor.value(), StoredValues.VALUE_OFFSET);
-          LayerScan.passRecord(cursor, key);
+          Skips.record(cursor, key);
         } else {
           cursor.seek(Side.past(key));
         }

@@ -3,7 +3,6 @@ package org.branchgraph.core.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of one request from the store, at one stamp. */
 final class LayerScan {
-  /** A seek costs about as much as this many steps. */
-  private static final int STEPS_BEFORE_SEEK = 3;
+  /** Of the versions above the stamp, so many are looked at to see how long a read stays valid. */
+  private static final int LATER_VERSIONS_MAX = 3;
 
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
@@ -156,14 +155,14 @@ final class LayerScan {
   /** Takes what is wanted of the record under the cursor, and moves on to the next record. */
   private void readRecord(Cursor cursor, byte[] first, PageWriter page) {
     int taken = 0;
-    int steps = 0;
-    for (byte[] key = first; isSameRecord(key, first); key = keyAt(cursor)) {
+    int later = 0;
+    for (byte[] key = first; Skips.isSameRecord(key, first); key = keyAt(cursor)) {
       long version = Keys.stamp(key);
       if (version > stamp) {
         newest = Math.max(newest, version);
-        boolean leap = ++steps > STEPS_BEFORE_SEEK;
+        boolean leap = ++later > LATER_VERSIONS_MAX;
         validUntil = Math.min(validUntil, leap ? stamp : version - 1);
-        advance(cursor, leap, first, stamp);
+        Skips.downTo(cursor, key, leap ? stamp : version - 1);
         continue;
       }
       boolean recent = version > request.getSince();
@@ -177,11 +176,11 @@ final class LayerScan {
       }
       if (recent && request.getHistory() && !isFull(taken)) {
         requireRoomForHistory(taken);
-        passDownTo(cursor, key, stopBelow(version));
+        Skips.downTo(cursor, key, stopBelow(version));
       } else if (recent && request.getSuperseded()) {
-        advance(cursor, ++steps > STEPS_BEFORE_SEEK, first, request.getSince());
+        Skips.downTo(cursor, key, request.getSince());
       } else {
-        passRecord(cursor, key);
+        Skips.record(cursor, key);
         return;
       }
     }
@@ -202,27 +201,6 @@ final class LayerScan {
       throw Failure.Kind.INVALID_ARGUMENT.because(
           "one record's versions take over %d MiB, more than this node can send; give it a larger heap"
               .formatted(HISTORY_BYTES_MAX >> 20));
-    }
-  }
-
-  /** Moves past the older versions of the record under the cursor, however many there are. */
-  static void passRecord(Cursor cursor, byte[] key) {
-    // No version has stamp 0, so that passes them all.
-    passDownTo(cursor, key, 0);
-  }
-
-  private static void passDownTo(Cursor cursor, byte[] key, long stamp) {
-    int steps = 0;
-    do {
-      advance(cursor, ++steps > STEPS_BEFORE_SEEK, key, stamp);
-    } while (isSameRecord(keyAt(cursor), key) && Keys.stamp(cursor.key()) > stamp);
-  }
-
-  private static void advance(Cursor cursor, boolean leap, byte[] record, long toStamp) {
-    if (leap) {
-      cursor.seek(Keys.stored(Keys.layer(record), Keys.recordKey(record), toStamp));
-    } else {
-      cursor.next();
     }
   }
 
@@ -262,10 +240,5 @@ final class LayerScan {
 
   private static byte[] keyAt(Cursor cursor) {
     return cursor.valid() ? cursor.key() : new byte[0];
-  }
-
-  private static boolean isSameRecord(byte[] key, byte[] other) {
-    int length = other.length - Keys.STAMP_BYTES;
-    return key.length == other.length && Arrays.equals(key, 0, length, other, 0, length);
   }
 }

@@ -43,21 +43,14 @@ final class SpanWalk implements AutoCloseable {
 
   /** As {@link Store#scan}, for the next range. */
   Cursor scan(KeyRange range) {
-    int steps = misses < MISSES_MAX || misses % MISSES_MAX == 0 ? STEPS_MAX : 0;
-    for (; steps > 0 && isBefore(range.from()); steps--) {
-      cursor.next();
-    }
-    if (isBefore(range.from())) {
-      misses++;
-      cursor.seek(range.from());
+    if (cursor.valid() && Arrays.mismatch(cursor.key(), range.from()) >= Long.BYTES) {
+      // Within one position, which says nothing of how far apart the entities lie.
+      Skips.to(cursor, range.from(), STEPS_MAX);
     } else {
-      misses = 0;
+      int steps = misses < MISSES_MAX || misses % MISSES_MAX == 0 ? STEPS_MAX : 0;
+      misses = Skips.to(cursor, range.from(), steps) > steps ? misses + 1 : 0;
     }
     return new Window(range.to());
-  }
-
-  private boolean isBefore(byte[] key) {
-    return cursor.valid() && Arrays.compareUnsigned(cursor.key(), key) < 0;
   }
 
   @Override
@@ -75,7 +68,7 @@ final class SpanWalk implements AutoCloseable {
 
     @Override
     public boolean valid() {
-      return isBefore(end);
+      return Skips.isBefore(cursor, end);
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -13,9 +14,6 @@ public final class Walk implements AutoCloseable {
   /** Where an entity's id starts in a stored key, after the position and the id's length. */
   public static final int ID_OFFSET = Long.BYTES + 2;
 
-  /** A seek costs about as much as this many steps. */
-  private static final int STEPS_PER_SEEK = 12;
-
   private static final byte[] END = {};
 
   private final Cursor cursor;
@@ -24,7 +22,7 @@ public final class Walk implements AutoCloseable {
 
   public Walk(Cursor cursor) {
     this.cursor = cursor;
-    arrive();
+    moved(0);
   }
 
   /** From a stored key, or a prefix of one, up to a position. */
@@ -84,17 +82,16 @@ public final class Walk implements AutoCloseable {
   }
 
   public boolean isInRecordOf(byte[] stored) {
-    return key.length == stored.length && shares(stored, stored.length - Keys.STAMP_BYTES);
+    return Skips.isSameRecord(key, stored);
   }
 
   public void next() {
     cursor.next();
-    steps++;
-    arrive();
+    moved(1);
   }
 
   public void skipRecord() {
-    skipPrefix(key.length - Keys.STAMP_BYTES);
+    moved(Skips.record(cursor, key));
   }
 
   public void skipPart() {
@@ -107,52 +104,29 @@ public final class Walk implements AutoCloseable {
 
   /** Passes the present record's versions above the stamp. */
   public void skipAbove(long stamp) {
-    byte[] first = key;
-    for (int i = 0; isInRecordOf(first) && stamp() > stamp; i++) {
-      if (i < STEPS_PER_SEEK) {
-        next();
-      } else {
-        seek(Keys.stored(Keys.layer(first), Keys.recordKey(first), stamp));
-      }
+    if (stamp() > stamp) {
+      moved(Skips.downTo(cursor, key, stamp));
     }
   }
 
   /** Moves forward to a position, if it is not there yet. */
   public void skipTo(long position) {
-    for (int i = 0; valid() && position() < position; i++) {
-      if (i < STEPS_PER_SEEK / 4) {
-        next();
-      } else {
-        seek(Longs.toByteArray(position));
-      }
-    }
+    moved(Skips.to(cursor, Longs.toByteArray(position), Skips.STEPS_PER_SEEK / 3));
   }
 
   private void skipPrefix(int length) {
-    byte[] first = key;
-    for (int i = 0; i < STEPS_PER_SEEK; i++) {
-      next();
-      if (!shares(first, length)) {
-        return;
-      }
-    }
     // What follows any of these prefixes is a part, a length or an inverted stamp: never all ones.
-    byte[] bound = Arrays.copyOf(first, length + Keys.STAMP_BYTES);
+    byte[] bound = Arrays.copyOf(key, length + Keys.STAMP_BYTES);
     Arrays.fill(bound, length, bound.length, (byte) 0xff);
-    seek(bound);
-  }
-
-  private void seek(byte[] target) {
-    cursor.seek(target);
-    steps += STEPS_PER_SEEK;
-    arrive();
+    moved(Skips.to(cursor, bound, Skips.STEPS_PER_SEEK));
   }
 
   private boolean shares(byte[] stored, int length) {
     return key.length > length && Arrays.equals(key, 0, length, stored, 0, length);
   }
 
-  private void arrive() {
+  private void moved(int cost) {
+    steps += cost;
     key = cursor.valid() ? cursor.key() : END;
   }
 
