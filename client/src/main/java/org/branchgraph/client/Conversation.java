@@ -259,7 +259,8 @@ final class Conversation {
 
       @Override
       void failed(BranchgraphException error) {
-        if (sent && request.hasCommit()) {
+        boolean nodeHoldsNothing = sent ? request.hasCommit() : request.hasBegin();
+        if (nodeHoldsNothing) {
           ended();
         } else {
           leave();

@@ -96,6 +96,7 @@ final class Node {
       return false;
     }
     return (current.isGreeted() || !failedBefore)
+        && !current.isLate()
         && !current.isSilent()
         && !current.isDraining()
         && now - shunnedUntil >= 0;

@@ -40,6 +40,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private static final long PING_WHEN_IDLE = SECONDS.toNanos(5);
 
   // Silence is counted in ticks, so that a pause of this process is not held against the node.
+  private static final int LATE_TICKS = 3;
   private static final int SILENT_TICKS = 16;
   private static final int DEAD_TICKS = 600;
 
@@ -92,6 +93,11 @@ final class Session extends ClientCall.Listener<Answers> {
 
   boolean isCutOff() {
     return cutOff;
+  }
+
+  /** Too early to give up on its calls, but those sent now might have to be moved as well. */
+  boolean isLate() {
+    return greeted && unansweredTicks >= LATE_TICKS;
   }
 
   boolean isSilent() {
@@ -260,7 +266,10 @@ final class Session extends ClientCall.Listener<Answers> {
     loop.count(-abandoned.size());
     outbox.removeIf(take);
     calls.addAndGet(-abandoned.size());
-    abandoned.forEach(call -> call.failed(new NodeLostException(node.address(), cause)));
+    if (!abandoned.isEmpty()) {
+      var lost = new NodeLostException(node.address(), cause);
+      abandoned.forEach(call -> call.failed(lost));
+    }
   }
 
   private void shut(BranchgraphException cause) {
