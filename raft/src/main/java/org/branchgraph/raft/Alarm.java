@@ -28,6 +28,16 @@ final class Alarm {
     }
   }
 
+  /** The data stays in place: it may be the only copy of acknowledged commits. */
+  void forsaken(int group) {
+    failed(
+        new IllegalStateException(
+            ("a member of group %d came back with an old disk while this node was away, and the group"
+                    + " has gone on without writes that only this node holds; move this node's"
+                    + " folder away to refill it, or restore a backup")
+                .formatted(group)));
+  }
+
   void failed(Throwable cause) {
     if (Throwables.getRootCause(cause) instanceof DamagedLogException damage) {
       outdated(String.valueOf(damage.getMessage()));

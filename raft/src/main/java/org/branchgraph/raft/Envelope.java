@@ -16,9 +16,11 @@ import java.nio.ByteBuffer;
  * @param to the recipient's incarnation
  * @param counter the sender's durable counter
  * @param heard the highest counter that the sender has heard from the recipient
+ * @param checked the last such value that came the other way, and that the sender found true
  */
-record Envelope(Kind kind, int group, int from, int to, long call, long counter, long heard) {
-  private static final int BYTES = 37;
+record Envelope(
+    Kind kind, int group, int from, int to, long call, long counter, long heard, long checked) {
+  private static final int BYTES = 45;
   private static final Kind[] KINDS = Kind.values();
 
   /** Ordinals are on the wire: add new kinds at the end. */
@@ -36,7 +38,9 @@ record Envelope(Kind kind, int group, int from, int to, long call, long counter,
     /** Asks for news. */
     GREETING,
     /** Nothing but the envelope's counters. */
-    NEWS
+    NEWS,
+    /** The sender has gone on without writes that the recipient saw it make. */
+    FORSAKEN
   }
 
   static Envelope of(byte[] frame) {
@@ -46,6 +50,7 @@ record Envelope(Kind kind, int group, int from, int to, long call, long counter,
         in.getInt(),
         in.getInt(),
         in.getInt(),
+        in.getLong(),
         in.getLong(),
         in.getLong(),
         in.getLong());
@@ -77,7 +82,13 @@ record Envelope(Kind kind, int group, int from, int to, long call, long counter,
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the wire format.
   byte[] writeInto(byte[] frame) {
     ByteBuffer out = ByteBuffer.wrap(frame).put((byte) kind.ordinal());
-    out.putInt(group).putInt(from).putInt(to).putLong(call).putLong(counter).putLong(heard);
+    out.putInt(group)
+        .putInt(from)
+        .putInt(to)
+        .putLong(call)
+        .putLong(counter)
+        .putLong(heard)
+        .putLong(checked);
     return frame;
   }
 }

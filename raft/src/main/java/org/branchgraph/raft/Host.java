@@ -15,6 +15,7 @@ import org.branchgraph.raft.wal.Wal;
 record Host(
     Path folder,
     Wal wal,
+    Seal seal,
     Store store,
     ScheduledExecutorService loop,
     Executor workers,

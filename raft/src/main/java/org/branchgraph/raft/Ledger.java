@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.raft.format.Gap;
 import org.branchgraph.raft.format.Hearsay;
 import org.branchgraph.raft.format.MemberState;
 import org.branchgraph.raft.wal.Wal;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is {@code group(4) type(1) counter(8) body}. The counter rises with every promise
  * that the member makes: a vote, an append, a snapshot taken in. Its durable value rides on all
- * messages, so the other members can tell if this disk ever forgets one.
+ * messages, so the other members can tell if this disk ever forgets one. At its first promise after
+ * a start it leaps to the time, so that it never reaches a forgotten value again.
  */
 final class Ledger {
   static final int HEADER_BYTES = 13;
@@ -30,6 +32,8 @@ final class Ledger {
   static final byte ENTRY = 2;
   static final byte TRUNCATION = 3;
   private static final int HEARD_MAX = 8;
+  private static final int GAPS_MAX = 16;
+  private static final long LEAP_MIN = 1 << 18;
 
   /** A record's place in the log, and the counter that is durable along with it. */
   record Receipt(long position, long counter) {}
@@ -41,6 +45,7 @@ final class Ledger {
   private volatile MemberState state = MemberState.getDefaultInstance();
   private volatile LogId committed = new LogId();
   private long counter;
+  private boolean leapt;
 
   Ledger(int group, Wal wal) {
     this.group = group;
@@ -75,8 +80,20 @@ final class Ledger {
     return heard.getOrDefault(member, 0L);
   }
 
-  synchronized void hear(Member member, long itsCounter) {
-    heard.merge(member, itsCounter, Math::max);
+  /** A leap is believed only once the member has checked what it would replace. */
+  synchronized void hear(Member member, long itsCounter, long checked) {
+    long known = heardFrom(member);
+    if (itsCounter > known && (itsCounter - known < LEAP_MIN || checked == known)) {
+      heard.put(member, itsCounter);
+    }
+  }
+
+  /** Whether the counter leapt over the value, which then came from writes that it forgot. */
+  boolean leftOut(long value) {
+    List<Gap> gaps = state.getGapsList();
+    return !gaps.isEmpty()
+        && value < gaps.getLast().getBefore()
+        && gaps.stream().anyMatch(gap -> value > gap.getAfter() && value < gap.getBefore());
   }
 
   synchronized void forgetFormerMembers(List<Member> members) {
@@ -103,8 +120,23 @@ final class Ledger {
 
   /** Raises the counter. The receipt covers all that was appended before. */
   synchronized Receipt promise() {
+    if (!leapt) {
+      leap();
+    }
     counter++;
     return appendHearsay();
+  }
+
+  private void leap() {
+    leapt = true;
+    Gap.Builder gap = Gap.newBuilder().setAfter(counter);
+    counter = Math.max(counter + LEAP_MIN, System.currentTimeMillis() * LEAP_MIN);
+    update(
+        changed -> {
+          if (changed.addGaps(gap.setBefore(counter)).getGapsCount() > GAPS_MAX) {
+            changed.removeGaps(0);
+          }
+        });
   }
 
   void sync(Receipt receipt) {
@@ -123,6 +155,7 @@ final class Ledger {
     MemberState.Builder blank = MemberState.newBuilder().addAllRetired(state.getRetiredList());
     state = blank.addRetired(state.getIncarnation()).build();
     counter = 0;
+    leapt = false;
     durableCounter.set(0);
     committed = new LogId();
     heard.clear();

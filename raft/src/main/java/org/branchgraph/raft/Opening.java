@@ -24,6 +24,10 @@ enum Opening {
     if (state.getRetiredList().contains(self.getIncarnation())) {
       return BARRED;
     }
+    if (state.getForsaken()) {
+      alarm.forsaken(ledger.group());
+      return BARRED;
+    }
     if (state.equals(MemberState.getDefaultInstance()) && applied > Replication.FOUNDING_INDEX) {
       alarm.outdated("the store holds group " + ledger.group() + ", but the log does not");
       return BARRED;

@@ -106,7 +106,8 @@ final class Post {
                       to.getIncarnation(),
                       call,
                       ledger.durableCounter(),
-                      ledger.heardFrom(to));
+                      ledger.heardFrom(to),
+                      from.vouching().checked(to));
               if (!from.isSilent()) {
                 send(route, envelope.writeInto(frame));
               }
@@ -157,6 +158,7 @@ final class Post {
     } else if (member.vouching().admit(request.route().peer(), envelope)) {
       switch (envelope.kind()) {
         case REPLY -> finish(envelope, frame);
+        case FORSAKEN -> member.vouching().forsaken();
         case GREETING -> tell(member, request.route(), Kind.NEWS, Empty.getDefaultInstance());
         default -> member.inbound().handle(request, frame);
       }
@@ -167,7 +169,8 @@ final class Post {
     Envelope asked = request.envelope();
     if (asked.call() != 0 && asked.kind() != Kind.REPLY) {
       Envelope refusal =
-          new Envelope(Kind.REFUSAL, asked.group(), asked.to(), asked.from(), asked.call(), 0, 0);
+          new Envelope(
+              Kind.REFUSAL, asked.group(), asked.to(), asked.from(), asked.call(), 0, 0, 0);
       byte[] frame = Envelope.frameFor(error(RaftError.ENOENT, "no such member here"));
       send(request.route(), refusal.writeInto(frame));
     }

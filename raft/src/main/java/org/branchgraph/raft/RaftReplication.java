@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOError;
@@ -92,6 +93,7 @@ public final class RaftReplication implements Replication, Closeable {
         new Host(
             folder,
             new Wal(folder, 2 * policy.segments()),
+            new Seal(folder),
             store,
             transport.loop(),
             task -> workers.execute(alarm.guard(task)),
@@ -115,6 +117,8 @@ public final class RaftReplication implements Replication, Closeable {
       log.finishReplay();
       new Spool(host, log.ledger()).recover();
     }
+    host.seal()
+        .inspect(Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet());
   }
 
   @Override
@@ -166,6 +170,7 @@ public final class RaftReplication implements Replication, Closeable {
     member.entries().retire();
     host.wal().sync(member.entries().ledger().restate());
     members.remove(member.group());
+    host.seal().clear(member.group());
   }
 
   private void flushSoon() {
@@ -182,6 +187,7 @@ public final class RaftReplication implements Replication, Closeable {
   private void tick() {
     if (!host.alarm().silenced()) {
       post.expireCalls();
+      host.seal().renewIfCleared(members.keySet(), host.workers());
       members.values().forEach(GroupMember::tick);
       if (host.wal().lacksSpares() && preparing.compareAndSet(false, true)) {
         host.workers().execute(this::prepareSpares);

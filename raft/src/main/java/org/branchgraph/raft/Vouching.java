@@ -25,6 +25,7 @@ final class Vouching {
   private final GroupMember member;
   private final long openedNanos = System.nanoTime();
   private final Map<Member, Long> lastHeardNanos = new ConcurrentHashMap<>();
+  private final Map<Member, Long> checked = new ConcurrentHashMap<>();
   private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> vouched = new CompletableFuture<>();
   private long newsNanos = openedNanos;
@@ -37,7 +38,9 @@ final class Vouching {
     return vouched;
   }
 
-  /** Takes a message's envelope as testimony. Returns false if it shows the disk to be outdated. */
+  /**
+   * Takes a message's envelope as testimony. Returns false if it shows that writes were forgotten.
+   */
   boolean admit(Member sender, Envelope envelope) {
     Ledger ledger = member.entries().ledger();
     long counter = ledger.counter();
@@ -52,11 +55,34 @@ final class Vouching {
               "%s has seen write %d of this node in group %d, but the log here ends at write %d"
                   .formatted(sender.getNode(), envelope.heard(), member.group(), counter));
       return false;
+    } else if (ledger.leftOut(envelope.heard())) {
+      // Too late to step aside: others may rely on what this member has promised since.
+      send(Kind.FORSAKEN, List.of(sender));
+      return false;
     }
-    ledger.hear(sender, envelope.counter());
+    checked.put(sender, envelope.heard());
+    ledger.hear(sender, envelope.counter(), envelope.checked());
     lastHeardNanos.put(sender, System.nanoTime());
     decide();
     return true;
+  }
+
+  long checked(Member witness) {
+    return checked.getOrDefault(witness, 0L);
+  }
+
+  /** Its log has parted from the group's, which Raft can neither see nor mend. */
+  void forsaken() {
+    Ledger ledger = member.entries().ledger();
+    Ledger.Receipt noted = ledger.update(state -> state.setForsaken(true));
+    member.silence();
+    Host host = member.host();
+    host.workers()
+        .execute(
+            () -> {
+              ledger.sync(noted);
+              host.alarm().forsaken(member.group());
+            });
   }
 
   void unreachable(String node) {
@@ -98,6 +124,7 @@ final class Vouching {
       List<Member> others = member.others();
       send(Kind.NEWS, others);
       lastHeardNanos.keySet().retainAll(others);
+      checked.keySet().retainAll(others);
       member.entries().ledger().forgetFormerMembers(others);
     }
   }
@@ -133,7 +160,13 @@ final class Vouching {
     boolean allInReach =
         others.stream()
             .allMatch(other -> hasAnswered(other) || unreachable.contains(other.getNode()));
-    if (majority && (allInReach || hasWaitedForWitnesses())) {
+    Seal seal = member.host().seal();
+    // So many that one of them was in every majority that this member was in.
+    boolean everyWitness = others.isEmpty() || lastHeardNanos.size() > others.size() / 2;
+    if (majority
+        && (allInReach || hasWaitedForWitnesses())
+        && (everyWitness || !seal.doubts(member.group()))) {
+      seal.clear(member.group());
       vouched.complete(null);
     }
   }

@@ -37,6 +37,8 @@ final class TestNode implements RaftReplication.Alarms {
   Checkpoints.Policy policy = Checkpoints.Policy.DEFAULT;
   TestLane lane;
   volatile String outdated;
+  volatile Throwable failure;
+  volatile boolean expectsFailure;
   private Transport transport;
   private RaftReplication replication;
 
@@ -60,6 +62,7 @@ final class TestNode implements RaftReplication.Alarms {
 
   void start() throws IOException {
     outdated = null;
+    failure = null;
     transport = new Transport(address, certificates);
     try {
       replication = new RaftReplication(logFolder, transport, store, this, policy);
@@ -141,6 +144,9 @@ final class TestNode implements RaftReplication.Alarms {
 
   @Override
   public void failed(Throwable cause) {
-    errors.add(cause);
+    failure = cause;
+    if (!expectsFailure) {
+      errors.add(cause);
+    }
   }
 }
