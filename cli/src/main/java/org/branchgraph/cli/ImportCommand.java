@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.branchgraph.client.Database;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.files.ImportOptions;
 import org.branchgraph.files.Importer;
 import picocli.CommandLine.Command;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
     description = {
       "Load entities and links from CSV, TSV, JSON Lines or Parquet.",
       "Columns are id,type and source,type,target[,key], or Neo4j's or Neptune's; the others become"
-          + " props. Nothing is written if a row is bad. Run it again to finish after a crash."
+          + " props. Nothing is written if a row is bad. After a crash, run it again to resume."
     })
 final class ImportCommand extends BulkCommand {
   private final ImportOptions options = new ImportOptions();
@@ -53,6 +54,15 @@ final class ImportCommand extends BulkCommand {
   @Option(names = "--no-header", description = "The columns have no names, and are 1, 2, ...")
   void noHeader(boolean absent) {
     options.header = !absent;
+  }
+
+  @Option(
+      names = "--prop-case",
+      paramLabel = "auto|keep|lower",
+      description =
+          "How a header names props. Default: as it is spelled, but in lower case if all of it is capitalized, unlike the id or source column that was asked for.")
+  void propCase(ImportOptions.PropCase propCase) {
+    options.propCase = propCase;
   }
 
   @Option(names = "--type", paramLabel = "TYPE", description = "For entities that name none.")
@@ -129,11 +139,19 @@ final class ImportCommand extends BulkCommand {
     if (options.entities.isEmpty() && options.links.isEmpty()) {
       throw new Failure("nothing to import; pass --entities FILE, --links FILE, or both");
     }
+    Limits.checkName("type", options.type);
+    Limits.checkName("link type", options.linkType);
   }
 
   @Override
   void run(Database db) throws IOException {
-    Importer.Result result = Importer.run(branch.in(db), options, output::progress);
+    Importer.Result result =
+        Importer.run(
+            db,
+            branch.in(db),
+            options,
+            LastCluster.stateDir().resolve("imports"),
+            output::progress);
     output.result(
         result,
         String.format(

@@ -26,7 +26,7 @@ final class LastCluster {
     return stateDir().resolve("last-cluster");
   }
 
-  private static Path stateDir() {
+  static Path stateDir() {
     String state = System.getenv("XDG_STATE_HOME");
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     return state == null || state.isEmpty()

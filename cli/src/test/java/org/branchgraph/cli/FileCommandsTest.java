@@ -8,9 +8,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,6 +114,28 @@ class FileCommandsTest {
     importLinks(cycles);
     assertThat(attached()).hasSize(100);
     assertThat(branch.digest().digest()).isEqualTo(whole);
+  }
+
+  @Test
+  void aStoppedImportResumesWithoutWritingItsFinishedPartAgain() throws IOException {
+    List<Object> command = new ArrayList<>(List.of("import"));
+    for (int i = 0; i < 300; i++) {
+      command.addAll(List.of("--entities", file("id,flow\nr" + i + ",1\n")));
+    }
+    var first = CompletableFuture.supplyAsync(() -> Cli.run(on(command.toArray())));
+    while (!first.isDone() && branch.run(STRONG, tx -> tx.get("r1")).isEmpty()) {
+      Thread.onSpinWait();
+    }
+    branch.protect(List.of("somebody-else"));
+    assertThat(first.join().exitCode()).isOne();
+    branch.protect(List.of());
+    json("put", "r0", "flow=2");
+
+    assertThat(counts(json(command.toArray()))).containsExactly(300, 0, 300);
+    assertThat(branch.digest().entities()).isEqualTo(301);
+    assertThat(json("get", "r0").at("/props/flow").asInt()).isEqualTo(2);
+    json(command.toArray());
+    assertThat(json("get", "r0").at("/props/flow").asInt()).isOne();
   }
 
   @Test

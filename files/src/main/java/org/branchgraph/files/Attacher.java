@@ -16,8 +16,8 @@ import org.branchgraph.pump.Workers;
 /**
  * Gives root as few {@code contains} links as make the whole import reachable.
  *
- * <p>It starts from the {@link Outline#heads} of the files' own graph. On a branch that held data
- * before, other links may reach some of those, and only the branch can tell.
+ * <p>It starts from the {@link Outline#heads} of the files' own graph. If some of its entities were
+ * on the branch before, other links may reach some of those, and only the branch can tell.
  */
 final class Attacher {
   private static final int THREADS = 32;
@@ -38,8 +38,8 @@ final class Attacher {
   }
 
   /** Call it once the import's links are written. Returns the number of links that it added. */
-  int attach(List<String> heads, boolean branchWasEmpty) {
-    if (branchWasEmpty) {
+  int attach(List<String> heads, boolean allAreNew) {
+    if (allAreNew) {
       return link(heads);
     }
     Set<String> orphans = ConcurrentHashMap.newKeySet();
@@ -93,9 +93,9 @@ final class Attacher {
 
   private int link(List<String> heads) {
     progress.begin("entities attached to root", heads.size());
-    var link = Link.newBuilder().setSource(ROOT).setType("contains").setKey("0");
-    heads.forEach(head -> writer.add(Edit.newBuilder().setLink(link.setTarget(head)).build()));
-    writer.flush();
+    Link link = Link.newBuilder().setSource(ROOT).setType("contains").setKey("0").build();
+    writer.write(
+        heads, head -> Edit.newBuilder().setLink(link.toBuilder().setTarget(head)).build());
     return heads.size();
   }
 }

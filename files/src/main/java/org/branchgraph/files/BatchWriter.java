@@ -1,75 +1,103 @@
 package org.branchgraph.files;
 
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.client.AlreadyExistsException;
 
-/** Commits edits in batches, several at a time, in no particular order. */
-final class BatchWriter implements AutoCloseable {
-  private static final int BATCH_EDITS = 2_000;
-  private static final int BATCH_BYTES = 1 << 20;
-
-  /** The batches under way. An oversized one counts as several. */
-  private static final int WINDOW = 24;
-
+/** Commits an import's edits. Each method returns once all that it was given is committed. */
+final class BatchWriter {
   private final Workspace workspace;
+  private final Checkpoint checkpoint;
   private final Progress progress;
-  private final Semaphore window = new Semaphore(WINDOW);
-  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
-  private List<Edit> batch = new ArrayList<>();
-  private int bytes;
+  private volatile boolean allNew;
 
-  BatchWriter(Workspace workspace, Progress progress) {
+  BatchWriter(Workspace workspace, Checkpoint checkpoint, Progress progress) {
     this.workspace = workspace;
+    this.checkpoint = checkpoint;
     this.progress = progress;
+    allNew = checkpoint.isEmpty();
   }
 
-  void add(Edit edit) {
-    int size = edit.getSerializedSize();
-    if (batch.size() == BATCH_EDITS || bytes + size > BATCH_BYTES) {
-      send();
-    }
-    batch.add(edit);
-    bytes += size;
+  /** Whether none of the entities written so far was on the branch before. */
+  boolean wereAllNew() {
+    return allNew;
   }
 
-  /** Returns once every edit added so far is committed. */
-  void flush() {
-    send();
-    close();
-    throwIfFailed();
-  }
-
-  /** Waits for the batches under way. */
-  @Override
-  public void close() {
-    window.acquireUninterruptibly(WINDOW);
-    window.release(WINDOW);
-  }
-
-  private void send() {
-    throwIfFailed();
-    if (batch.isEmpty()) {
-      return;
-    }
-    List<Edit> edits = batch;
-    int weight = Math.clamp(bytes / BATCH_BYTES, 1, WINDOW);
-    batch = new ArrayList<>();
-    bytes = 0;
-    window.acquireUninterruptibly(weight);
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            commit(edits);
-          } catch (RuntimeException e) {
-            failure.compareAndSet(null, e);
-          } finally {
-            window.release(weight);
-          }
+  /** Makes an edit of each id. */
+  void write(List<String> ids, Function<String, Edit> edit) {
+    Batches.forEach(
+        ids.size(),
+        number -> ids.get(number).length(),
+        batch -> {
+          commit(Lists.transform(ids.subList(batch.from(), batch.to()), edit::apply));
+          progress.add(batch.size());
         });
+  }
+
+  /**
+   * Creates the entities for as long as that works, which spares the nodes a read of each.
+   *
+   * @param additions the edits to entities that will exist by then, whatever the branch held
+   */
+  void writeEntities(String name, Spool puts, BitSet additions) {
+    IntFunction<Edit> hopeful =
+        rank -> additions.get(puts.number(rank)) ? puts.edit(rank) : creation(puts.edit(rank));
+    write(
+        name,
+        puts,
+        number -> true,
+        ranks -> {
+          try {
+            if (allNew) {
+              commit(ranks, hopeful);
+              return;
+            }
+          } catch (AlreadyExistsException e) {
+            allNew = false;
+          }
+          commit(ranks, puts::edit);
+        });
+  }
+
+  void writeLinks(Spool links, IntPredicate kept) {
+    // A link that an earlier run left out may be wanted now.
+    int hash =
+        IntStream.range(0, links.size())
+            .filter(kept.negate())
+            .reduce(0, (sum, link) -> HashCommon.murmurHash3(sum + link + 1));
+    write("links " + hash, links, kept, ranks -> commit(ranks, links::edit));
+  }
+
+  private void write(String name, Spool spool, IntPredicate kept, Consumer<int[]> commit) {
+    Batches.forEach(
+        spool.size(),
+        spool::bytes,
+        batch -> {
+          String mark = name + " from " + batch.from() + " to " + batch.to();
+          int[] ranks = batch.numbers().filter(rank -> kept.test(spool.number(rank))).toArray();
+          if (!checkpoint.has(mark)) {
+            commit.accept(ranks);
+            checkpoint.note(mark);
+          }
+          progress.add(ranks.length);
+        });
+  }
+
+  private static Edit creation(Edit put) {
+    return Edit.newBuilder().setCreate(put.getPut()).build();
+  }
+
+  private void commit(int[] ranks, IntFunction<Edit> edit) {
+    commit(Arrays.stream(ranks).mapToObj(edit).toList());
   }
 
   private void commit(List<Edit> edits) {
@@ -78,13 +106,5 @@ final class BatchWriter implements AutoCloseable {
           edits.forEach(transaction::edit);
           return edits;
         });
-    progress.add(edits.size());
-  }
-
-  private void throwIfFailed() {
-    RuntimeException failed = failure.get();
-    if (failed != null) {
-      throw failed;
-    }
   }
 }

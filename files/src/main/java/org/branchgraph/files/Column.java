@@ -59,6 +59,10 @@ record Column(String name, Role role, @Nullable CellType type, boolean list, Str
     return new Column("", role, null, false, space);
   }
 
+  Column inLowerCase() {
+    return new Column(HeaderCase.lower(name), role, type, list, space);
+  }
+
   Column typed(CellType type) {
     return new Column(name, role, type, list, space);
   }

@@ -43,16 +43,16 @@ final class DelimitedFile {
     this.layout = Layout.find(file);
     this.columns = new ArrayList<>(Header.parse(layout.titles(), file.kind(), options));
     this.surveys = new Survey[columns.size()];
-    try {
-      Header.checkDistinct(columns, layout.titles());
-    } catch (BadValue e) {
-      throw file.error(layout.line(), e.cause());
-    }
   }
 
   void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
     if (layout.line() > 1) {
       notes.accept("the table begins at line " + layout.line());
+    }
+    try {
+      Header.nameProps(columns, layout.titles(), file, notes);
+    } catch (BadValue e) {
+      throw file.error(layout.line(), e.cause());
     }
     if (columns.getFirst().equals(Column.prop(""))) {
       notes.accept("the first column has no name, and is left out as row numbers");

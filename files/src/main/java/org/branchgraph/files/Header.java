@@ -3,9 +3,11 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.files.Column.Role;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,20 @@ final class Header {
     return IntStream.rangeClosed(1, count).mapToObj(Integer::toString).toList();
   }
 
+  /** Settles the case of the props' names, for a file that has one header. */
+  static void nameProps(
+      List<Column> columns, List<String> titles, InputFile file, Consumer<String> notes) {
+    List<Column> folded = columns.stream().map(Column::inLowerCase).toList();
+    if (HeaderCase.folds(titles, file.kind(), file.options()) && !folded.equals(columns)) {
+      notes.accept(
+          "the props are named in lower case; --prop-case keep names them as the header does");
+      Collections.copy(columns, folded);
+    }
+    checkDistinct(columns, titles);
+  }
+
   /** Refuses two columns for one thing, of which one would be lost. */
-  static void checkDistinct(List<Column> columns, List<String> titles) {
+  private static void checkDistinct(List<Column> columns, List<String> titles) {
     Set<Object> seen = new HashSet<>();
     for (int i = 0; i < columns.size(); i++) {
       Column column = columns.get(i);

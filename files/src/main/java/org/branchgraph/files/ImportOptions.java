@@ -15,6 +15,14 @@ public final class ImportOptions {
     CREATE
   }
 
+  /** How the names in a header become those of props. */
+  public enum PropCase {
+    /** In lower case if the whole header is in another case than the import looked for. */
+    AUTO,
+    KEEP,
+    LOWER
+  }
+
   public List<Path> entities = List.of();
   public List<Path> links = List.of();
 
@@ -24,6 +32,7 @@ public final class ImportOptions {
   public @Nullable String sourceColumn;
   public @Nullable String targetColumn;
   public boolean header = true;
+  public PropCase propCase = PropCase.AUTO;
 
   /** For entities whose row names no type. */
   public String type = "";

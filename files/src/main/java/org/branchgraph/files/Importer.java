@@ -3,15 +3,19 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.pump.Workers;
 
@@ -44,21 +48,34 @@ public final class Importer {
   }
 
   /**
-   * Runs an import. Repeating it adds nothing, and finishes one that was interrupted.
+   * Runs an import. Repeating it adds nothing, and resumes one that was interrupted.
    *
+   * @param checkpoints the folder that notes how far unfinished imports have come
    * @throws BadFileException before anything is written
    */
-  public static Result run(Branch branch, ImportOptions options, Consumer<String> progressLines)
+  public static Result run(
+      Database db,
+      Branch branch,
+      ImportOptions options,
+      Path checkpoints,
+      Consumer<String> progressLines)
       throws IOException {
     var progress = new Progress(progressLines);
     try (var staging = new Staging(options)) {
       staging.read(progress);
       var importer = new Importer(staging, options, progress);
+      var checkpoint = new Checkpoint(checkpoints, db, branch, staging, progress);
+      if (!checkpoint.isEmpty()) {
+        progress.note("resuming where an earlier run of this import stopped");
+      }
       for (int tries = 1; ; tries++) {
         try (var workspace = new Workspace(branch)) {
-          return importer.write(workspace);
+          Result result = importer.write(workspace, checkpoint);
+          checkpoint.discard();
+          return result;
         } catch (NotFoundException e) {
           // The node that held the collector off was lost, or someone deleted an entity.
+          checkpoint.discard();
           if (tries == TRIES_MAX) {
             throw e;
           }
@@ -68,29 +85,30 @@ public final class Importer {
     }
   }
 
-  private Result write(Workspace workspace) throws IOException {
-    boolean wasEmpty = workspace.run(transaction -> transaction.scan(null).limit(2).count() < 2);
-    List<Integer> missing = wasEmpty ? staging.undeclared() : absent(workspace);
+  private Result write(Workspace workspace, Checkpoint checkpoint) {
+    List<Integer> undeclared = staging.undeclared();
+    List<Integer> missing = absent(workspace, undeclared);
     List<Integer> created = settle(missing);
+    CompletableFuture<List<String>> heads =
+        CompletableFuture.supplyAsync(() -> options.attach ? outline.heads() : List.of());
+    var writer = new BatchWriter(workspace, checkpoint, progress);
+    checkpoint.begin(workspace.startStamp());
+    writeEntities(writer, created);
     int links = (int) IntStream.range(0, staging.links.size()).filter(outline::isLinkKept).count();
-    try (var writer = new BatchWriter(workspace, progress)) {
-      writeEntities(writer, created);
-      writeLinks(writer, links);
-      int attached =
-          options.attach
-              ? new Attacher(workspace, writer, progress).attach(outline.heads(), wasEmpty)
-              : 0;
-      return new Result(
-          staging.entityCount() + created.size(), links, attached, staging.links.size() - links);
-    }
+    progress.begin("links written", links);
+    writer.writeLinks(staging.links, outline::isLinkKept);
+    boolean allAreNew = writer.wereAllNew() && missing.size() == undeclared.size();
+    int attached = new Attacher(workspace, writer, progress).attach(heads.join(), allAreNew);
+    return new Result(
+        staging.entityCount() + created.size(), links, attached, staging.links.size() - links);
   }
 
   /** The entities that links name, and that are neither in the files nor on the branch. */
-  private List<Integer> absent(Workspace workspace) {
+  private List<Integer> absent(Workspace workspace, List<Integer> undeclared) {
     var absent = new ConcurrentSkipListSet<Integer>();
     Workers.threads(LOOKUP_THREADS)
         .forEach(
-            Lists.partition(staging.undeclared(), IDS_PER_LOOKUP),
+            Lists.partition(inStoredOrder(undeclared), IDS_PER_LOOKUP),
             numbers -> {
               List<String> ids = Lists.transform(numbers, outline::id);
               List<? extends Optional<?>> found = workspace.run(tx -> tx.getMany(ids, false));
@@ -117,29 +135,25 @@ public final class Importer {
     return List.of();
   }
 
-  private void writeEntities(BatchWriter writer, List<Integer> created) throws IOException {
+  private void writeEntities(BatchWriter writer, List<Integer> created) {
     progress.begin(
         "entities written",
         created.size() + staging.entities.stream().mapToLong(Spool::size).sum());
-    for (Spool file : staging.entities) {
-      file.forEach((edit, number) -> writer.add(edit));
-      writer.flush();
+    for (int file = 0; file < staging.entities.size(); file++) {
+      writer.writeEntities("file " + file, staging.entities.get(file), staging.additions.get(file));
     }
-    var entity = Entity.newBuilder().setType(options.type);
-    for (int number : created) {
-      writer.add(Edit.newBuilder().setPut(entity.setId(outline.id(number))).build());
-    }
-    writer.flush();
+    Entity entity = Entity.newBuilder().setType(options.type).build();
+    writer.write(
+        Lists.transform(inStoredOrder(created), outline::id),
+        id -> Edit.newBuilder().setPut(entity.toBuilder().setId(id)).build());
   }
 
-  private void writeLinks(BatchWriter writer, int count) throws IOException {
-    progress.begin("links written", count);
-    staging.links.forEach(
-        (edit, number) -> {
-          if (outline.isLinkKept(number)) {
-            writer.add(edit);
-          }
-        });
-    writer.flush();
+  /** The nodes read and write neighbours much faster than entities from all over. */
+  private List<Integer> inStoredOrder(List<Integer> numbers) {
+    return IntArrayList.toList(
+        numbers.stream()
+            .mapToLong(number -> (long) Id.of(outline.id(number)).place() << Integer.SIZE | number)
+            .sorted()
+            .mapToInt(placed -> (int) placed));
   }
 }

@@ -45,7 +45,7 @@ record InputFile(Path path, Kind kind, ImportOptions options) {
 
   private void readByFormat(Consumer<Row> rows, Consumer<String> notes) throws IOException {
     if (startsWith("PAR1")) {
-      ParquetFile.read(this, rows);
+      ParquetFile.read(this, rows, notes);
     } else if (startsWith("PK\3\4")) {
       throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
     } else if (JSON_NAME.matcher(path.toString()).find()

@@ -2,7 +2,7 @@ package org.branchgraph.files;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +11,10 @@ import java.util.List;
 final class Outline {
   static final String ROOT = "root";
 
-  private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
+  /** By an id's hash, or by the next free value above it. */
+  private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
+
+  private final IntArrayList checks = new IntArrayList();
   private final List<String> ids = new ArrayList<>();
   private final IntArrayList sources = new IntArrayList();
   private final IntArrayList targets = new IntArrayList();
@@ -19,17 +22,21 @@ final class Outline {
 
   Outline() {
     numbers.defaultReturnValue(-1);
-    number(ROOT);
+    number(Id.of(ROOT));
   }
 
   /** The id's number. They count up from root's 0, in the order of first mention. */
-  int number(String id) {
-    int known = numbers.putIfAbsent(id, ids.size());
-    if (known >= 0) {
-      return known;
+  int number(Id id) {
+    for (long slot = id.hash(); ; slot++) {
+      int known = numbers.putIfAbsent(slot, ids.size());
+      if (known < 0) {
+        ids.add(id.text());
+        checks.add(id.check());
+        return ids.size() - 1;
+      } else if (checks.getInt(known) == id.check()) {
+        return known;
+      }
     }
-    ids.add(id);
-    return ids.size() - 1;
   }
 
   String id(int number) {

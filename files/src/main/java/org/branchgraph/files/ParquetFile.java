@@ -12,6 +12,7 @@ import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.temporal.Temporal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -35,15 +36,15 @@ final class ParquetFile {
 
   private ParquetFile() {}
 
-  static void read(InputFile file, Consumer<Row> rows) {
+  static void read(InputFile file, Consumer<Row> rows, Consumer<String> notes) {
     long line = 0;
     try (var parquet = ParquetFileReader.open(dev.hardwood.InputFile.of(file.path()));
         RowReader reader = parquet.rowReader()) {
       FileSchema schema = parquet.getFileSchema();
       List<SchemaNode> fields = schema.getRootNode().children();
       List<String> titles = fields.stream().map(SchemaNode::name).toList();
-      List<Column> columns = Header.parse(titles, file.kind(), file.options());
-      Header.checkDistinct(columns, titles);
+      List<Column> columns = new ArrayList<>(Header.parse(titles, file.kind(), file.options()));
+      Header.nameProps(columns, titles, file, notes);
       while (reader.hasNext()) {
         reader.next();
         var row = new Row(++line);

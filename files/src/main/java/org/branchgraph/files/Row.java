@@ -30,6 +30,15 @@ final class Row {
     this.line = line;
   }
 
+  /** About how much memory its data takes. */
+  long bytes() {
+    long bytes = content.size();
+    for (Prop prop : props) {
+      bytes += prop.getValue().getSerializedSize();
+    }
+    return bytes;
+  }
+
   /** Takes a value from a format that has types of its own. */
   void set(Column column, Value value, List<String> nulls) {
     if (column.role() == Role.IGNORED || value.getKindCase() == Value.KindCase.KIND_NOT_SET) {

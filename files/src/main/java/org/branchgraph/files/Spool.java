@@ -4,58 +4,107 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.function.ObjIntConsumer;
+import java.util.Arrays;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.IdHash;
 
-/** Checked edits in a temporary file, so that what is written is exactly what was checked. */
+/**
+ * Checked edits in a temporary file, so that what is written is exactly what was checked. They are
+ * added in the files' order, and read in that of the places where they are stored.
+ */
 final class Spool implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final FileChannel file;
-  private final CodedOutputStream out;
-  private int count;
+  private final OutputStream out;
+  private final Arena mapping = Arena.ofShared();
+  private final LongArrayList offsets = LongArrayList.of(0);
+
+  /** For each edit, its place in the high half and its number in the low. */
+  private final LongArrayList order = new LongArrayList();
+
+  private MemorySegment mapped = MemorySegment.NULL;
+  private long fingerprint;
 
   Spool() throws IOException {
     file =
         FileChannel.open(
             Files.createTempFile("branchgraph", ".edits"), READ, WRITE, DELETE_ON_CLOSE);
-    out = CodedOutputStream.newInstance(Channels.newOutputStream(file), BUFFER_BYTES);
+    out = new FastBufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
   }
 
   int size() {
-    return count;
+    return order.size();
   }
 
-  void add(Edit edit) {
+  /** Equal for the same edits in the same order. */
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  void add(byte[] edit, int place) {
     try {
-      out.writeMessageNoTag(edit);
-      count++;
+      out.write(edit);
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          new IOException("cannot write to the temporary folder: " + e.getMessage(), e));
+      throw unwritable(e);
     }
+    offsets.add(offsets.topLong() + edit.length);
+    order.add((long) place << Integer.SIZE | order.size());
+    fingerprint = HashCommon.murmurHash3(fingerprint) + IdHash.wide(edit, 0, edit.length);
   }
 
-  /** Hands over each edit with its number. Nothing may be added afterwards. */
-  void forEach(ObjIntConsumer<Edit> action) throws IOException {
-    out.flush();
-    var in = CodedInputStream.newInstance(Channels.newInputStream(file.position(0)), BUFFER_BYTES);
-    for (int i = 0; i < count; i++) {
-      action.accept(in.readMessage(Edit.parser(), ExtensionRegistryLite.getEmptyRegistry()), i);
-      in.resetSizeCounter();
+  /** Ends the adding, and sorts the edits by place. Any thread may read them afterwards. */
+  void seal() {
+    try {
+      out.flush();
+      mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, offsets.topLong(), mapping);
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+    Arrays.parallelSort(order.elements(), 0, order.size());
+  }
+
+  /** How many edits were added before the one that has this rank by place. */
+  int number(int rank) {
+    return (int) order.getLong(rank);
+  }
+
+  int bytes(int rank) {
+    return (int) (offsets.getLong(number(rank) + 1) - offsets.getLong(number(rank)));
+  }
+
+  Edit edit(int rank) {
+    var bytes = new byte[bytes(rank)];
+    MemorySegment.copy(
+        mapped, ValueLayout.JAVA_BYTE, offsets.getLong(number(rank)), bytes, 0, bytes.length);
+    try {
+      return Edit.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(new IOException("a temporary file is damaged", e));
     }
   }
 
   @Override
   public void close() throws IOException {
+    mapping.close();
     file.close();
+  }
+
+  private static UncheckedIOException unwritable(IOException e) {
+    return new UncheckedIOException(
+        new IOException("cannot write to the temporary folder: " + e.getMessage(), e));
   }
 }

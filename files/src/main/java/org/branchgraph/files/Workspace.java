@@ -31,6 +31,10 @@ final class Workspace implements AutoCloseable {
     guard.snapshot();
   }
 
+  long startStamp() {
+    return startStamp;
+  }
+
   /**
    * Runs a function in a transaction that sees all that came before the import, and the import's
    * own commits. It rides out failing nodes, so the function must be safe to repeat.

@@ -20,7 +20,7 @@ class OutlineTest {
   void theHeadsReachEverythingAndNoneIsSpare(
       @ForAll @Size(max = 25) List<@IntRange(max = ENTITIES * ENTITIES - 1) Integer> links) {
     var outline = new Outline();
-    IntStream.range(1, ENTITIES).forEach(i -> outline.number("" + i));
+    IntStream.range(1, ENTITIES).forEach(i -> outline.number(Id.of("" + i)));
     links.forEach(link -> outline.addLink(link / ENTITIES, link % ENTITIES));
     List<Integer> heads = outline.heads().stream().map(Integer::valueOf).toList();
 

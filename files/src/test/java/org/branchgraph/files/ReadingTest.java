@@ -48,6 +48,10 @@ class ReadingTest {
   @ValueSource(
       strings = {
         "id;type;km;gauge\n01;Reach;2,5;007\n2;Lake;3;12",
+        "ID,TYPE,KM,GAUGE\n01,Reach,2.5,007\n2,Lake,3,12\n",
+        "Id,Type,Km,Gauge\n01,Reach,2.5,007\n2,Lake,3,12\n",
+        "~ID,~LABEL,KM:DOUBLE,GAUGE\n01,Reach,2.5,007\n2,Lake,3,12\n",
+        ":ID,:LABEL,KM:DOUBLE,GAUGE\n01,Reach,2.5,007\n2,Lake,3,12\n",
         "id|type|km|gauge\r\n01|Reach|2.5|007\r\n2|Lake|3|12\r\n",
         "\uFEFFID\tType\tkm\tgauge\n01\tReach\t2.5\t007\n2\tLake\t3\t12\n",
         "Reaches, 2030,,\n\nid,type,km,gauge\n,,,\n01,Reach,2.5,007\n\n2,Lake,3,12\n\n",
@@ -60,6 +64,19 @@ class ReadingTest {
       })
   void filesAsPeopleSaveThemGiveTheSameGraph(String text) throws IOException {
     assertThat(entities(text).entities()).isEqualTo(entities(CLEAN).entities()).hasSize(2);
+  }
+
+  @Test
+  void namesThatAreMeantInCapitalsKeepThem() throws IOException {
+    assertThat(entities("ID,lengthKm,Q\n1,2,3\n").props("1")).containsOnlyKeys("lengthKm", "Q");
+    assertThat(entities("{\"id\":1,\"props\":{\"Q\":3}}").props("1")).containsOnlyKeys("Q");
+    String flowlines = "COMID,LENGTHKM\n1,2\n";
+    options.idColumn = "COMID";
+    assertThat(entities(flowlines).props("1")).containsOnlyKeys("LENGTHKM");
+    options.idColumn = "comid";
+    assertThat(entities(flowlines).props("1")).containsOnlyKeys("lengthkm");
+    options.propCase = ImportOptions.PropCase.KEEP;
+    assertThat(entities(flowlines).props("1")).containsOnlyKeys("LENGTHKM");
   }
 
   static Stream<Arguments> badFiles() {

@@ -2,9 +2,13 @@ package org.branchgraph.files;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 
@@ -15,12 +19,20 @@ record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes
     try (var staging = new Staging(options)) {
       staging.read(new Progress(staged.notes::add));
       for (Spool file : staging.entities) {
-        file.forEach(
-            (edit, i) -> staged.entities.put(edit.getPut().getId(), Entity.of(edit.getPut())));
+        edits(file)
+            .forEach(edit -> staged.entities.put(edit.getPut().getId(), Entity.of(edit.getPut())));
       }
-      staging.links.forEach((edit, i) -> staged.links.add(Link.of(edit.getLink())));
+      edits(staging.links).forEach(edit -> staged.links.add(Link.of(edit.getLink())));
     }
     return staged;
+  }
+
+  /** In the order of their rows. */
+  private static Stream<Edit> edits(Spool spool) {
+    return IntStream.range(0, spool.size())
+        .boxed()
+        .sorted(Comparator.comparing(spool::number))
+        .map(spool::edit);
   }
 
   Map<String, Object> props(String id) {

@@ -1,0 +1,121 @@
+package org.branchgraph.files;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.ExpiredException;
+import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.pump.Remote;
+
+/**
+ * Notes which batches of an import are committed, in a file that is named after the cluster, the
+ * branch and every edit. It is only advice: what it lacks is written again, to no effect.
+ */
+final class Checkpoint {
+  private final Path file;
+  private final Progress progress;
+  private final Set<String> done = ConcurrentHashMap.newKeySet();
+  private boolean writable = true;
+
+  /** The file's first line is the stamp at which the import began, and each other names a batch. */
+  Checkpoint(Path folder, Database db, Branch branch, Staging staging, Progress progress) {
+    this.progress = progress;
+    String cluster =
+        db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance(), Remote.PATIENCE)
+            .getClusterId();
+    Hasher name =
+        Hashing.sha256().newHasher().putUnencodedChars(cluster).putUnencodedChars(Batches.CUTTING);
+    name.putInt(branch.id()).putLong(branch.forkedAt());
+    staging.spools().forEach(spool -> name.putLong(spool.fingerprint()));
+    file = folder.resolve(name.hash().toString());
+    List<String> lines = completeLines();
+    if (lines.size() > 1 && isRetained(branch, lines.getFirst())) {
+      done.addAll(lines.subList(1, lines.size()));
+    }
+  }
+
+  boolean isEmpty() {
+    return done.isEmpty();
+  }
+
+  boolean has(String batch) {
+    return done.contains(batch);
+  }
+
+  /** Begins a new file, unless there is something to resume. */
+  void begin(long stamp) {
+    if (isEmpty()) {
+      discard();
+      append(Long.toString(stamp));
+    }
+  }
+
+  void note(String batch) {
+    done.add(batch);
+    append(batch);
+  }
+
+  void discard() {
+    done.clear();
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      giveUp(e);
+    }
+  }
+
+  private List<String> completeLines() {
+    try {
+      List<String> lines = Splitter.on('\n').splitToList(Files.readString(file));
+      return lines.subList(0, lines.size() - 1);
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+
+  /** Within retention, the collector cannot have taken anything that the import wrote. */
+  private static boolean isRetained(Branch branch, String line) {
+    Long stamp = Longs.tryParse(line);
+    if (stamp == null) {
+      return false;
+    }
+    try (Transaction past = branch.transactionAt(stamp)) {
+      return past.snapshot() == stamp;
+    } catch (ExpiredException | InvalidArgumentException e) {
+      return false;
+    }
+  }
+
+  private synchronized void append(String line) {
+    try {
+      if (writable) {
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, line + "\n", CREATE, APPEND);
+      }
+    } catch (IOException e) {
+      giveUp(e);
+    }
+  }
+
+  private synchronized void giveUp(IOException e) {
+    if (writable) {
+      writable = false;
+      progress.note("if interrupted, this import will start over: cannot write " + e.getMessage());
+    }
+  }
+}
