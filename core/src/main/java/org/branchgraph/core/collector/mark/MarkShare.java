@@ -30,7 +30,7 @@ final class MarkShare {
   private static final int SCANS_MIN = 36;
   private static final int SCANS_AT_ONCE = 12;
   private static final int VERTICES_PER_RESOLVE = 50_000;
-  private static final int RESOLVES_AT_ONCE = 3;
+  private static final int RESOLVES_AT_ONCE = 8;
   private static final long POLL_MILLIS = 200;
 
   /** A deep, narrow graph crosses workers in tiny batches, which are not worth a thread's wake. */
