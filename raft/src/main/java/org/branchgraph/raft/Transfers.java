@@ -10,7 +10,9 @@ import org.branchgraph.core.store.KeyRange;
 
 /** What a node's snapshot transfers share: a rate, and the right to overwrite part of the store. */
 final class Transfers {
-  private static final double BYTES_PER_SECOND = 128 << 20;
+  /** Loading 128 MiB a second takes most of a core, which a small node's clients would miss. */
+  private static final double BYTES_PER_SECOND =
+      Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
 
   private final Collection<GroupMember> members;
   private final Map<GroupMember, List<KeyRange>> claims = new HashMap<>();

@@ -28,6 +28,7 @@ import org.branchgraph.raft.wal.Disk;
  * data/store/       the store
  * data/log/         the replicated logs
  * data/distrusted   present once the data has proved damaged or out of date
+ * scratch/          present while the node warms up; nothing in it matters
  * set-aside-*       data that was distrusted, and why; only an operator deletes it
  * </pre>
  */
@@ -73,6 +74,10 @@ final class DataFolder implements AutoCloseable {
 
   Path log() {
     return data().resolve("log");
+  }
+
+  Path scratch() {
+    return dir.resolve("scratch");
   }
 
   Path nativeLibraries() {

@@ -4,16 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOError;
 import java.io.IOException;
-import java.security.SecureRandom;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.branchgraph.core.cluster.NodeSettings;
-import org.branchgraph.core.node.Host;
 import org.branchgraph.core.node.Node;
-import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.front.TlsIdentity;
@@ -22,7 +17,6 @@ import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.NativeLibrary;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Certificates;
-import org.branchgraph.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,22 +60,15 @@ public final class NodeProcess {
     this.settings = settings;
     Address address = settings.address();
     NodeSettings nodeSettings = nodeSettings(folder);
-    int cores = Runtime.getRuntime().availableProcessors();
 
-    Transport transport = new Transport(address.forPeers(), certificates);
     NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
-    store = RocksStore.open(folder.store(), settings.storeBytes(), cores);
-    var replication = new RaftReplication(folder.log(), transport, store, emergencies);
-    lanes = new Lanes(settings.lanes(), cores);
-    Host host =
-        new Host(
-            transport.network(),
-            lanes.all(),
-            store,
-            replication,
-            () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-            new SecureRandom());
-    node = new Node(host, nodeSettings);
+    Machinery machinery =
+        Machinery.open(
+            address, certificates, folder, settings.lanes(), settings.storeBytes(), emergencies);
+    store = machinery.store();
+    lanes = machinery.lanes();
+    node = new Node(machinery.host(), nodeSettings);
+    node.warmUpWith(new Rehearsal(folder, !address.isLoopback()));
 
     Metrics metrics = metrics(folder);
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));

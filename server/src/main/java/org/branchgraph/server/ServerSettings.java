@@ -46,7 +46,7 @@ public record ServerSettings(
    */
   public static int defaultLanes() {
     int cores = Runtime.getRuntime().availableProcessors();
-    return Math.min(1 + cores * 3 / 4, LANES_MAX);
+    return Math.clamp(1 + cores * 3 / 4, 2, LANES_MAX);
   }
 
   public static long defaultStoreBytes() {

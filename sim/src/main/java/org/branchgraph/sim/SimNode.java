@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.core.runtime.Done;
@@ -26,6 +27,7 @@ public final class SimNode implements Server {
   private final SimReplication replication;
   private final int laneCount;
   private @Nullable Node node;
+  private @Nullable WarmUp warmUp;
 
   SimNode(Host host, NodeSettings settings, SimReplication replication, int laneCount) {
     this.host = host;
@@ -61,6 +63,11 @@ public final class SimNode implements Server {
     return Invariants.present(node, "a node that was started").gateway();
   }
 
+  /** For its later starts. */
+  public void warmUpWith(WarmUp next) {
+    warmUp = next;
+  }
+
   /** Starts it if it is down, without waiting. */
   public void start() {
     if (isUp()) {
@@ -74,6 +81,9 @@ public final class SimNode implements Server {
             new org.branchgraph.core.node.Host(
                 process, lanes, host.store(), replication.on(process), host::wallMicros, secrets),
             settings);
+    if (warmUp != null) {
+      node.warmUpWith(warmUp);
+    }
     node.start()
         .whenComplete(
             (unused, error) -> {

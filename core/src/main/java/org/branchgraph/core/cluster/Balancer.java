@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -9,10 +8,11 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lightens the heaviest nodes, by the cheapest means that helps: handing over a leadership, moving
- * a replica, or splitting a shard so that one of those helps next time.
+ * a replica, or splitting a shard. One that is too heavy for any node is split without ado.
  */
 final class Balancer {
   private static final int NODES_PER_ROUND = 64;
@@ -33,46 +33,75 @@ final class Balancer {
 
   private static final long BYTES_PER_WEIGHT_MAX = 256 << 10;
 
-  /** A burst is no reason to split, and a changed group's figures take a while to be true. */
-  private static final long PATIENCE_MILLIS = 5000;
+  /** A changed group's figures take a while to be true. */
+  private static final long REST_MILLIS = 3000;
 
   private final Lane lane;
   private final Map<Integer, Deadline> resting = new HashMap<>();
-  private Map<Integer, Deadline> hot = Map.of();
+  private final Heat heat;
 
   Balancer(Lane lane) {
     this.lane = lane;
+    heat = new Heat(lane);
   }
 
   void plan(Census census, Plan plan) {
     resting.values().removeIf(Deadline::passed);
-    if (plan.isRepairing()) {
-      return;
+    heat.take(census);
+    if (plan.isBusy()) {
+      census.groups().forEach(group -> keepStandIn(plan, group));
     }
-    List<Seat> seats = plan.available();
+    List<Seat> seats = plan.ready();
     double mean = seats.stream().mapToDouble(seat -> seat.weight).average().orElse(0);
     // Where every node holds every shard, a split leaves them as busy as before.
     boolean maySplit =
         seats.size() > census.rules.getReplicas()
             && census.groups().size() < SHARDS_PER_NODE_MAX * seats.size();
+    boolean repairing = plan.isRepairing();
+    boolean awaitsWarming = plan.awaitsWarming();
     List<Seat> heavy =
         seats.stream()
             .filter(seat -> seat.weight > mean)
             .sorted(Comparator.comparingDouble(seat -> -seat.weight))
             .limit(NODES_PER_ROUND)
             .toList();
-    Map<Integer, Deadline> stillHot = new HashMap<>();
     for (Seat seat : heavy) {
-      List<Census.Group> groups = changeable(plan, seat);
-      boolean helped = handOver(plan, seat, groups) || move(plan, seat, groups, mean);
-      if (!helped && maySplit && seat.weight > OVERLOADED * mean) {
-        groups.stream()
-            .filter(group -> isHot(group, census.rules) && isLedBy(group, seat))
-            .findFirst()
-            .ifPresent(group -> split(plan, group, stillHot));
+      Census.Group hot = maySplit && seat.weight > OVERLOADED * mean ? hottest(plan, seat) : null;
+      boolean fitsNoNode = hot != null && plan.weight(hot, memberAt(hot, seat)) > OVERLOADED * mean;
+      boolean urgent = hot != null || seat.weight > census.rules.getSplitLoad();
+      boolean waits = repairing || !(urgent || (plan.isCalm(seat) && !awaitsWarming));
+      boolean helped =
+          !fitsNoNode && !waits && (handOver(plan, seat, urgent) || move(plan, seat, urgent, mean));
+      if (!helped && hot != null) {
+        plan.split(hot, hot.leading().getLoadSplit(), "it is too busy for one node");
+        heat.forget(hot);
+        rest(hot);
       }
     }
-    hot = stillHot;
+  }
+
+  /**
+   * A node that has been away would take all its shards back at once, and be sent their clients
+   * meanwhile. Without that claim, it is given work as any light node is: when it is fit for it.
+   */
+  private static void keepStandIn(Plan plan, Census.Group group) {
+    Member leader = group.leader();
+    if (plan.isFree(group)
+        && !plan.seat(group.row.getMembers(0)).ready
+        && leader != null
+        && group.row.getMembersList().contains(leader)
+        && plan.seat(leader).ready) {
+      plan.prefer(group, leader);
+    }
+  }
+
+  /** Of the shards that the node leads and that are due to be split. */
+  private Census.@Nullable Group hottest(Plan plan, Seat seat) {
+    return seat.groups.stream()
+        .filter(group -> heat.isDue(group) && isLedBy(group, seat))
+        .filter(group -> plan.isFree(group) && group.hasMajority())
+        .max(Comparator.comparingDouble(Seat::ofLeading))
+        .orElse(null);
   }
 
   /** The heaviest first. */
@@ -84,14 +113,13 @@ final class Balancer {
         .toList();
   }
 
-  private boolean handOver(Plan plan, Seat from, List<Census.Group> groups) {
-    for (Census.Group group : groups) {
-      Member lightest =
-          Collections.min(
-              group.row.getMembersList(),
-              Comparator.comparingDouble(each -> plan.seat(each).weight));
+  private boolean handOver(Plan plan, Seat from, boolean urgent) {
+    for (Census.Group group : changeable(plan, from)) {
+      Member lightest = plan.lightest(group);
       if (isLedBy(group, from)
           && Seat.ofLeading(group) >= SHARE_MIN * from.weight
+          && (urgent || plan.isCalm(plan.seat(lightest)))
+          && (!plan.isIdle(group) || from.leaders > plan.seat(lightest).leaders + 1)
           && fits(from, plan.seat(lightest), Seat.ofLeading(group), HAND_OVER_BELOW)) {
         plan.prefer(group, lightest);
         rest(group);
@@ -101,12 +129,16 @@ final class Balancer {
     return false;
   }
 
-  private boolean move(Plan plan, Seat from, List<Census.Group> groups, double mean) {
-    for (Census.Group group : groups) {
+  private boolean move(Plan plan, Seat from, boolean urgent, double mean) {
+    for (Census.Group group : changeable(plan, from)) {
       Member member = memberAt(group, from);
-      Seat to = plan.target(group, member);
+      Seat to = plan.target(group, member, urgent);
       double weight = plan.weight(group, member);
       if (to == null || !fits(from, to, weight, MOVE_BELOW)) {
+        continue;
+      }
+      // An idle shard relieves nobody, and where the load will be when it wakes is anyone's guess.
+      if (plan.isIdle(group) && from.replicas <= to.replicas + 1) {
         continue;
       }
       boolean relieves = from.weight > OVERLOADED * mean && weight >= SHARE_MIN * from.weight;
@@ -126,27 +158,12 @@ final class Balancer {
         || to.bytes() + group.bytes() * 3 / 2 < from.bytes();
   }
 
-  private void split(Plan plan, Census.Group group, Map<Integer, Deadline> stillHot) {
-    Deadline due = hot.getOrDefault(group.id(), lane.deadline(PATIENCE_MILLIS));
-    if (due.passed()) {
-      plan.split(group, group.leading().getLoadSplit(), "it is too busy for one node");
-      rest(group);
-    } else {
-      stillHot.put(group.id(), due);
-    }
-  }
-
   private void rest(Census.Group group) {
-    resting.put(group.id(), lane.deadline(PATIENCE_MILLIS));
+    resting.put(group.id(), lane.deadline(REST_MILLIS));
   }
 
   private static boolean fits(Seat from, Seat to, double weight, double below) {
-    return to.available && to.weight + weight < below * from.weight;
-  }
-
-  private static boolean isHot(Census.Group group, Rules rules) {
-    return group.leading().getLoadSplit() != 0
-        && group.commitsPerSecond() + group.readsPerSecond() > rules.getSplitLoad();
+    return to.ready && to.weight + weight < below * from.weight;
   }
 
   private static boolean isLedBy(Census.Group group, Seat seat) {

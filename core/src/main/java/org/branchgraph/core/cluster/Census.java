@@ -63,6 +63,10 @@ final class Census {
       return leader != null && behind().isEmpty();
     }
 
+    boolean hasMajority() {
+      return leader != null && 2 * behind().size() < row.getMembersCount();
+    }
+
     double commitsPerSecond() {
       return leading.getCommitsPerSecond();
     }
@@ -79,6 +83,9 @@ final class Census {
       return reports.values().stream().mapToLong(ReplicaReport::getLagMillis).max().orElse(0);
     }
   }
+
+  /** Requests a second that a node leads, from which a cold one would keep clients waiting. */
+  static final double BUSY_REQUESTS = 200;
 
   final CatalogView view;
   final Rules rules;
@@ -109,6 +116,23 @@ final class Census {
         group.add(member.setIncarnation(replica.getIncarnation()).build(), replica);
       }
     }
+  }
+
+  static double requestsLed(NodeReportOrBuilder node) {
+    return node.getReplicasList().stream()
+        .filter(replica -> replica.getTerm() > 0)
+        .mapToDouble(replica -> replica.getCommitsPerSecond() + replica.getReadsPerSecond())
+        .sum();
+  }
+
+  /** Whether the nodes that have any work are busy, on average. */
+  boolean isBusy() {
+    return reports.values().stream()
+            .mapToDouble(Census::requestsLed)
+            .filter(requests -> requests > 0)
+            .average()
+            .orElse(0)
+        >= BUSY_REQUESTS;
   }
 
   Collection<Group> groups() {

@@ -39,7 +39,7 @@ public final class Changes {
       if (child == 0) {
         throw INVALID_ARGUMENT.because("a cluster has at most " + (Stamps.ISSUERS - 1) + " shards");
       }
-      beginSplit(update, shard.getId(), position, child);
+      beginSplit(update, shard.getId(), position, child, shard.getMembers(0));
     }
     return true;
   }
@@ -49,10 +49,17 @@ public final class Changes {
   }
 
   /** Does nothing if another split has taken the id, or a later one, since it was chosen. */
-  static void beginSplit(Catalog.Update update, int shard, long position, int child) {
+  static void beginSplit(
+      Catalog.Update update, int shard, long position, int child, Member leader) {
     if (Figure.LAST_SHARD_ID.in(update) < child) {
       Figure.LAST_SHARD_ID.set(update, child);
-      begin(update, Change.newBuilder().setGroup(shard).setSplitAt(position).setChild(child));
+      begin(
+          update,
+          Change.newBuilder()
+              .setGroup(shard)
+              .setSplitAt(position)
+              .setChild(child)
+              .setChildLeader(leader));
     }
   }
 
@@ -110,7 +117,7 @@ public final class Changes {
   }
 
   static Shard childOf(Shard parent, Change split) {
-    return parent.toBuilder()
+    return Groups.preferring(parent, split.getChildLeader())
         .setId(split.getChild())
         .setFrom(split.getSplitAt())
         .setParent(parent.getId())

@@ -9,6 +9,7 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the catalog's own group be placed, moved and healed as if it were one more shard. */
@@ -39,6 +40,14 @@ final class Groups {
 
   static void put(Catalog.Update update, Shard.Builder group) {
     update.put(tableOf(group.getId()), Integer.toString(group.getId()), group.build());
+  }
+
+  /** The group with one of its members as the preferred leader. */
+  static Shard.Builder preferring(Shard group, Member leader) {
+    int place = Math.max(0, group.getMembersList().indexOf(leader));
+    return group.toBuilder()
+        .setMembers(0, group.getMembers(place))
+        .setMembers(place, group.getMembers(0));
   }
 
   static int wantedMembers(int id, Rules rules, int nodes) {

@@ -2,15 +2,12 @@ package org.branchgraph.core.cluster;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.common.collect.Iterables;
-import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
@@ -19,6 +16,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
@@ -35,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+  /** Well within the time that a survey allows a node. */
+  private static final long SITE_MILLIS = 300;
+
   private final NodeParts parts;
   private final Lane lane;
   private final Exchange exchange;
@@ -42,6 +43,8 @@ public final class Membership {
   private final Site catalogSite;
   private final Map<Rpc, Site> shardSites = new LinkedHashMap<>();
   private final List<Mover> movers = new ArrayList<>();
+  private final List<SiteReports> reports = new ArrayList<>();
+  private final Warming warming = new Warming();
   private final Admission admission;
   private final TimeKeeper timeKeeper;
   private final Hosting hosting;
@@ -61,7 +64,7 @@ public final class Membership {
     lane = rpc.lane();
     self = describe(parts);
     catalogSite = new CatalogSite(rpc, parts.catalog());
-    movers.add(new Mover(catalogSite, parts.catalog(), parts.clock()));
+    attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
     timeKeeper = new TimeKeeper(parts);
     hosting = new Hosting(parts, this::siteOf);
@@ -69,7 +72,7 @@ public final class Membership {
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
     rpc.serve(Survey.REPORT, (slot, request) -> report(request));
-    rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead(request));
+    rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
   }
 
   private static NodeRow describe(NodeParts parts) {
@@ -92,8 +95,13 @@ public final class Membership {
         new Replicas(rpc, parts.store(), parts.clock(), router, cacheBytes, hosting::born);
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
     shardSites.put(rpc, site);
-    movers.add(new Mover(site, parts.catalog(), parts.clock()));
+    attend(site);
     return replicas;
+  }
+
+  private void attend(Site site) {
+    movers.add(new Mover(site, parts.catalog(), parts.clock()));
+    reports.add(new SiteReports(lane, site));
   }
 
   private Site siteOf(int group) {
@@ -105,6 +113,11 @@ public final class Membership {
   /** Call it before {@link #join}. The source is asked on the control lane. */
   public void reportTimings(Supplier<Timings> source) {
     timings = source;
+  }
+
+  /** Call it before {@link #join}. Without one, the node takes work as soon as it has started. */
+  public void warmUpWith(WarmUp warmUp) {
+    warming.use(warmUp);
   }
 
   public Duties duties() {
@@ -142,6 +155,7 @@ public final class Membership {
   /** Hands over every leadership, and takes none again. Runs in a fiber of the control lane. */
   public void drain(long millis) {
     draining = true;
+    warming.stop();
     Promise.awaitAll(
         movers.stream().map(mover -> lane.on(mover.lane(), () -> mover.drain(millis))).toList());
   }
@@ -151,11 +165,11 @@ public final class Membership {
     return caller.on(lane, () -> StatusReport.of(survey.census(), parts.clock().now())).await();
   }
 
-  private Empty willLead(Empty request) {
+  private Willingness willLead() {
     if (!joined || draining) {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting or stopping");
     }
-    return request;
+    return Willingness.newBuilder().setWarming(warming.isUnderWay()).build();
   }
 
   private NodeReport report(SurveyRequest request) {
@@ -173,16 +187,18 @@ public final class Membership {
             .setDraining(draining)
             .setTimings(timings.get())
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
-    List<Promise<List<ReplicaReport.Builder>>> sites =
-        Stream.concat(Stream.of(catalogSite), shardSites.values().stream())
-            .map(site -> lane.on(site.lane(), () -> site.report(rules)))
-            .toList();
-    for (ReplicaReport.Builder replica : Iterables.concat(Promise.awaitAll(sites))) {
-      Member member = hosting.member(replica.getGroup());
-      if (member != null) {
-        report.addReplicas(replica.setIncarnation(member.getIncarnation()));
+    Deadline patience = lane.deadline(SITE_MILLIS);
+    reports.stream().map(site -> site.ask(rules)).toList().forEach(each -> each.endsBy(patience));
+    for (SiteReports site : reports) {
+      for (ReplicaReport replica : site.latest()) {
+        Member member = hosting.member(replica.getGroup());
+        if (member != null) {
+          report.addReplicas(replica.toBuilder().setIncarnation(member.getIncarnation()));
+        }
       }
     }
-    return report.build();
+    warming.hear(request.getPace());
+    warming.stopIfBusy(report);
+    return report.setWarming(warming.isUnderWay()).build();
   }
 }

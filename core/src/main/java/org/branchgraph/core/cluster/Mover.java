@@ -14,6 +14,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.net.Exchange;
@@ -37,15 +38,15 @@ import org.slf4j.LoggerFactory;
  */
 final class Mover {
   /** Fails unless the node is serving, and is not about to stop. */
-  static final Method<Empty, Empty> WILL_LEAD =
-      new Method<>("cluster.will-lead", Empty.parser(), Empty.parser());
+  static final Method<Empty, Willingness> WILL_LEAD =
+      new Method<>("cluster.will-lead", Empty.parser(), Willingness.parser());
 
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
   private static final long PERIOD_MILLIS = 500;
   private static final long STEP_MILLIS = 5000;
   private static final long ASK_MILLIS = 500;
 
-  /** How long a leader waits before it gives way, so that a flapping node is left alone. */
+  /** How long a stand-in waits before it gives way, so that a flapping node is left alone. */
   private static final long SETTLE_MILLIS = 3000;
 
   private final Site site;
@@ -61,7 +62,7 @@ final class Mover {
     this.site = site;
     lane = site.lane();
     catalog = service.on(lane);
-    service.watch(List.of(Changes.TABLE), () -> lane.execute(this::inspect));
+    service.watch(List.of(Changes.TABLE, Table.SHARDS), () -> lane.execute(this::inspect));
   }
 
   Lane lane() {
@@ -87,7 +88,7 @@ final class Mover {
     List<Member> members = site.log(group).members();
     for (int tries = 0; site.led().contains(group); tries++) {
       Failure failure = lane.start(() -> handOver(group, members)).settle();
-      if (failure == null || members.stream().noneMatch(this::isWilling)) {
+      if (failure == null || members.stream().allMatch(member -> willingness(member) == null)) {
         return;
       }
       deadline.backOff(tries, failure);
@@ -178,36 +179,48 @@ final class Mover {
   private void yieldToPreferred(Shard group) {
     int id = group.getId();
     Member preferred = group.getMembers(0);
-    if (isHere(preferred) || site.log(id).lagging().contains(preferred)) {
+    if (isHere(preferred)) {
+      // Should the steward choose another, there is no reason to wait.
+      handOverAt.put(id, lane.deadline(0));
+    } else if (site.log(id).lagging().contains(preferred)) {
       handOverAt.remove(id);
     } else if (handOverAt.computeIfAbsent(id, unused -> lane.deadline(SETTLE_MILLIS)).passed()) {
       handOverAt.remove(id);
-      handOver(id, List.of(preferred));
+      Willingness answer = willingness(preferred);
+      if (answer != null && !answer.getWarming()) {
+        site.log(id).transferLeadership(preferred).await();
+      }
     }
   }
 
-  /** To the first of the candidates that is caught up and willing, if there are others at all. */
+  /** To the first other candidate that is caught up and willing, and if possible warm. */
   private void handOver(int group, List<Member> candidates) {
     ReplicatedLog log = site.log(group);
     List<Member> others = candidates.stream().filter(member -> !isHere(member)).toList();
+    Member successor = null;
     for (Member member : others) {
-      if (!log.lagging().contains(member) && isWilling(member)) {
-        log.transferLeadership(member).await();
-        return;
+      Willingness answer = log.lagging().contains(member) ? null : willingness(member);
+      if (answer != null) {
+        successor = member;
+        if (!answer.getWarming()) {
+          break;
+        }
       }
     }
-    if (!others.isEmpty()) {
+    if (successor != null) {
+      log.transferLeadership(successor).await();
+    } else if (!others.isEmpty()) {
       throw UNAVAILABLE.because("no other member can lead " + Groups.name(group));
     }
   }
 
-  private boolean isWilling(Member member) {
+  /** Null if the member will not lead. */
+  private @Nullable Willingness willingness(Member member) {
     Empty empty = Empty.getDefaultInstance();
     Deadline deadline = lane.deadline(ASK_MILLIS);
-    return site.rpc()
-            .call(member.getNode(), Exchange.CONTROL_SLOT, WILL_LEAD, empty, deadline)
-            .settle()
-        == null;
+    Promise<Willingness> answer =
+        site.rpc().call(member.getNode(), Exchange.CONTROL_SLOT, WILL_LEAD, empty, deadline);
+    return answer.settle() == null ? answer.await() : null;
   }
 
   private boolean isHere(Member member) {

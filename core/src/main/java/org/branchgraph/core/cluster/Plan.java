@@ -1,7 +1,6 @@
 package org.branchgraph.core.cluster;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
@@ -25,12 +25,16 @@ import org.slf4j.LoggerFactory;
 /** One round's decisions, at most one for a group, and what each node will carry after them. */
 final class Plan {
   private static final Logger LOG = LoggerFactory.getLogger(Plan.class);
+  private static final int WARMING_ONE_IN = 6;
 
   /** It is taken only if what it was planned on still holds. */
   private record Step(
       String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {}
 
   private final Census census;
+  private final Set<String> lulled;
+  private final Set<String> stirred = new HashSet<>();
+  private final boolean busy;
   private final List<NodeRow> staying;
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final Map<Integer, Spread> spreads = new HashMap<>();
@@ -38,8 +42,10 @@ final class Plan {
   private final List<Step> steps = new ArrayList<>();
   private final ShardIds shardIds;
 
-  Plan(Census census) {
+  Plan(Census census, Set<String> lulled) {
     this.census = census;
+    this.lulled = lulled;
+    busy = census.isBusy();
     shardIds = new ShardIds(census.view);
     staying = Roster.staying(census.view);
     for (NodeRow node : census.nodes()) {
@@ -48,7 +54,7 @@ final class Plan {
     for (Census.Group group : census.groups()) {
       for (Member member : group.row.getMembersList()) {
         seat(member).groups.add(group);
-        seat(member).weight += weight(group, member);
+        carry(seat(member), group, member, 1);
       }
       Change change = group.change;
       if (change != null && change.hasJoining()) {
@@ -62,13 +68,38 @@ final class Plan {
     return Invariants.present(seats.get(member.getNode()), "the node of a member");
   }
 
-  List<Seat> available() {
-    return seats.values().stream().filter(seat -> seat.available).toList();
+  List<Seat> ready() {
+    return seats.values().stream().filter(seat -> seat.ready).toList();
   }
 
   /** Whether replicas are on their way off nodes that cannot keep them. */
   boolean isRepairing() {
     return seats.values().stream().anyMatch(seat -> seat.leaving > 0 && !seat.available);
+  }
+
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Whether so many nodes are about to be ready that the first few should not be given it all. */
+  boolean awaitsWarming() {
+    long warming = seats.values().stream().filter(seat -> seat.available && !seat.ready).count();
+    return warming * WARMING_ONE_IN > seats.size();
+  }
+
+  /** Whether the node may take part in a change that could wait. */
+  boolean isCalm(Seat seat) {
+    String node = seat.node.getAddress();
+    return !busy || !(lulled.contains(node) || stirred.contains(node));
+  }
+
+  /** The nodes that take part in a change, under way or planned. */
+  Set<String> stirred() {
+    return stirred;
+  }
+
+  private void stir(Seat... involved) {
+    Stream.of(involved).forEach(seat -> stirred.add(seat.node.getAddress()));
   }
 
   /** How many nodes are not being retired. */
@@ -80,6 +111,10 @@ final class Plan {
   double weight(Census.Group group, @Nullable Member member) {
     boolean leads = group.row.getMembers(0).equals(member);
     return Seat.ofReplica(group, census.rules) + (leads ? Seat.ofLeading(group) : 0);
+  }
+
+  boolean isIdle(Census.Group group) {
+    return Seat.isIdle(group, census.rules);
   }
 
   /** Whether the group has a leader to carry out a change, and none yet to carry out. */
@@ -94,15 +129,21 @@ final class Plan {
     return seat -> spread.allows(seat.node, others);
   }
 
-  /** The lightest node that can take the member's place now, if the leader can send a copy. */
-  @Nullable Seat target(Census.Group group, @Nullable Member leaving) {
-    if (!sender(group).canSend()) {
+  /**
+   * The lightest node that can take the member's place now, if the leader can send a copy. One that
+   * is warming up comes last.
+   */
+  @Nullable Seat target(Census.Group group, @Nullable Member leaving, boolean urgent) {
+    if (!sender(group).canSend() || !(urgent || isCalm(sender(group)))) {
       return null;
     }
     return seats.values().stream()
         .filter(seat -> seat.canReceive() && (leaving == null || !seat.equals(seat(leaving))))
+        .filter(seat -> urgent || isCalm(seat))
         .filter(suits(group, leaving))
-        .min(Comparator.comparingDouble(seat -> seat.weight))
+        .min(
+            Comparator.<Seat, Boolean>comparing(seat -> !seat.ready)
+                .thenComparingDouble(seat -> seat.weight))
         .orElse(null);
   }
 
@@ -123,35 +164,61 @@ final class Plan {
   }
 
   private void noteCopy(Census.Group group, @Nullable Member leaving, Seat to) {
+    stir(sender(group), to);
     sender(group).sending++;
     to.receiving++;
-    to.weight += weight(group, leaving);
+    carry(to, group, leaving, 1);
     if (leaving != null) {
       seat(leaving).leaving++;
-      seat(leaving).weight -= weight(group, leaving);
+      carry(seat(leaving), group, leaving, -1);
     }
   }
 
+  /** Adds the member's part to the seat, or with a count of -1 takes it off. */
+  private void carry(Seat seat, Census.Group group, @Nullable Member member, int count) {
+    seat.weight += count * weight(group, member);
+    seat.replicas += count;
+    seat.leaders += group.row.getMembers(0).equals(member) ? count : 0;
+  }
+
   void prefer(Census.Group group, Member leader) {
-    List<Member> members = new ArrayList<>(group.row.getMembersList());
-    seat(members.getFirst()).weight -= Seat.ofLeading(group);
+    Seat former = seat(group.row.getMembers(0));
+    former.weight -= Seat.ofLeading(group);
+    former.leaders--;
+    stir(former, seat(leader));
     seat(leader).weight += Seat.ofLeading(group);
-    Collections.swap(members, 0, members.indexOf(leader));
+    seat(leader).leaders++;
     decide(
         group,
         "Asking %s to lead %s".formatted(seat(leader).node.getName(), Groups.name(group.id())),
-        update -> Groups.put(update, group.row.toBuilder().clearMembers().addAllMembers(members)));
+        update -> Groups.put(update, Groups.preferring(group.row, leader)));
   }
 
-  /** Does nothing if the position is not inside the shard: its report may be older than its row. */
+  /** Of the members that could lead now, the one whose node carries least. */
+  Member lightest(Census.Group group) {
+    List<Member> behind = group.behind();
+    return group.row.getMembersList().stream()
+        .filter(member -> seat(member).ready && !behind.contains(member))
+        .min(Comparator.comparingDouble(member -> seat(member).weight))
+        .orElse(group.row.getMembers(0));
+  }
+
+  /**
+   * The lightest member leads the new shard from its birth. Does nothing if the position is not
+   * inside the shard: its report may be older than its row.
+   */
   void split(Census.Group group, long position, String reason) {
     boolean inside = position > group.row.getFrom() && position < group.row.getTo();
     int child = inside ? shardIds.next() : 0;
     if (child != 0) {
+      Member leader = lightest(group);
+      stir(sender(group), seat(leader));
+      seat(group.row.getMembers(0)).weight -= Seat.ofLeading(group) / 2;
+      seat(leader).weight += Seat.ofLeading(group) / 2;
       decide(
           group,
           "Splitting shard " + group.id() + ": " + reason,
-          update -> Changes.beginSplit(update, group.id(), position, child));
+          update -> Changes.beginSplit(update, group.id(), position, child, leader));
     }
   }
 

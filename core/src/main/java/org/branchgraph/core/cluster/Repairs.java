@@ -71,7 +71,8 @@ final class Repairs {
   }
 
   private static void copy(Plan plan, Census.Group group, @Nullable Member leaving, String reason) {
-    Seat target = plan.target(group, leaving);
+    // A group that has all its members can wait.
+    Seat target = plan.target(group, leaving, !group.isWhole());
     if (target != null) {
       plan.move(group, leaving, target, reason);
     }

@@ -23,8 +23,13 @@ final class Seat {
   /** It answers, and means to stay. */
   final boolean available;
 
+  /** It is available, and not warming up. */
+  final boolean ready;
+
   final List<Census.Group> groups = new ArrayList<>();
   double weight;
+  int replicas;
+  int leaders;
   int sending;
   int receiving;
   int leaving;
@@ -35,6 +40,12 @@ final class Seat {
   Seat(NodeRow node, @Nullable NodeReport report) {
     this.node = node;
     available = report != null && !report.getDraining() && !node.getRetiring() && !node.getAbsent();
+    ready = available && report != null && !report.getWarming();
+  }
+
+  /** Whether the group weighs more for being there than for its work and its data. */
+  static boolean isIdle(Census.Group group, Rules rules) {
+    return ofReplica(group, rules) + ofLeading(group) < 3 * IDLE;
   }
 
   static double ofReplica(Census.Group group, Rules rules) {

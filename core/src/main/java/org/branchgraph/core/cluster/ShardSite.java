@@ -30,7 +30,9 @@ final class ShardSite implements Site {
     long reads;
     double commitRate;
     double readRate;
-    int samplesAsLeader;
+    int samples;
+    boolean led;
+    long rangeEnd;
   }
 
   private final Rpc rpc;
@@ -115,13 +117,14 @@ final class ShardSite implements Site {
     long elapsed = lane().nanos() - meter.nanos;
     if (elapsed >= SAMPLE_NANOS) {
       double seconds = elapsed / 1e9;
-      double weight = Math.min(1, seconds / SMOOTHING_SECONDS);
+      // After a handover or a split, the past is not worth averaging in.
+      boolean same = meter.led == replica.isLeader() && meter.rangeEnd == replica.shard().getTo();
+      meter.samples = same ? meter.samples + 1 : 1;
+      meter.led = replica.isLeader();
+      meter.rangeEnd = replica.shard().getTo();
+      double weight = meter.samples > 2 ? Math.min(1, seconds / SMOOTHING_SECONDS) : 1;
       Load load = replica.load();
-      // Only a leader counts commits, so a new one has no past worth averaging in.
-      meter.samplesAsLeader = replica.isLeader() ? meter.samplesAsLeader + 1 : 0;
-      double commitRate = (load.commits() - meter.commits) / seconds;
-      meter.commitRate +=
-          (meter.samplesAsLeader > 2 ? weight : 1) * (commitRate - meter.commitRate);
+      meter.commitRate += weight * ((load.commits() - meter.commits) / seconds - meter.commitRate);
       meter.readRate += weight * ((load.reads() - meter.reads) / seconds - meter.readRate);
       meter.commits = load.commits();
       meter.reads = load.reads();

@@ -18,6 +18,7 @@ final class Steward {
   private final Survey survey;
   private final Attendance attendance;
   private final Balancer balancer;
+  private final Lulls lulls;
 
   Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
     this.lane = lane;
@@ -25,6 +26,7 @@ final class Steward {
     this.clock = clock;
     this.survey = survey;
     attendance = new Attendance(lane);
+    lulls = new Lulls(lane);
     balancer = new Balancer(lane);
   }
 
@@ -34,13 +36,14 @@ final class Steward {
 
   private void round() {
     Census census = survey.census();
-    Plan plan = new Plan(census);
+    Plan plan = new Plan(census, lulls.current());
     attendance.take(census, plan);
     Repairs.plan(census, attendance, plan);
     if (census.rules.getBalance()) {
       Ranges.plan(census, plan, clock.now());
       balancer.plan(census, plan);
     }
+    lulls.begin(plan.stirred());
     plan.record(catalog, lane.deadline(UPDATE_MILLIS));
   }
 }

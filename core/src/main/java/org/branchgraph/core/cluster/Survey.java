@@ -32,24 +32,32 @@ final class Survey {
   private static final long REPORT_MILLIS = 1000;
   private static final long RELAY_MILLIS = 2 * REPORT_MILLIS;
 
+  /** From one of the steward's rounds to the next. */
+  private static final long PACE_KNOWN_MILLIS = 1500;
+
   private final Rpc rpc;
   private final Lane lane;
   private final CatalogService catalog;
   private final Batcher<Done, Census> rounds;
   private Set<String> answered = Set.of();
+  private Pace pace = Pace.PACE_UNKNOWN;
+  private Deadline paceKnownUntil;
 
   Survey(Rpc rpc, CatalogService catalog) {
     this.rpc = rpc;
     this.catalog = catalog;
     lane = rpc.lane();
+    paceKnownUntil = lane.deadline(0);
     rounds = new Batcher<>(lane, unused -> take());
     rpc.serve(
         RELAY,
         (slot, request) ->
-            SurveyReply.newBuilder().addAllReports(ask(request.getNodesList())).build());
+            SurveyReply.newBuilder()
+                .addAllReports(ask(request.getNodesList(), request.getPace()))
+                .build());
   }
 
-  /** The state of the cluster, from reports that were all made after this call. */
+  /** The state of the cluster, from reports made after this call, but for overloaded lanes'. */
   Census census() {
     return rounds.submit(DONE).await();
   }
@@ -57,9 +65,12 @@ final class Survey {
   private Census take() {
     CatalogView view = catalog.view();
     List<String> nodes = Roster.all(view).stream().map(NodeRow::getAddress).toList();
+    if (paceKnownUntil.passed()) {
+      pace = Pace.PACE_UNKNOWN;
+    }
     List<NodeReport> reports = new ArrayList<>();
     if (nodes.size() <= FAN_OUT) {
-      reports.addAll(ask(nodes));
+      reports.addAll(ask(nodes, pace));
     } else {
       Promise.awaitAll(
               Lists.partition(nodes, FAN_OUT).stream()
@@ -68,13 +79,16 @@ final class Survey {
           .forEach(reports::addAll);
     }
     answered = reports.stream().map(NodeReport::getAddress).collect(Collectors.toSet());
-    return new Census(view, reports);
+    Census census = new Census(view, reports);
+    pace = census.isBusy() ? Pace.BUSY : Pace.QUIET;
+    paceKnownUntil = lane.deadline(PACE_KNOWN_MILLIS);
+    return census;
   }
 
   /** A relay that fails, or that cannot reach some nodes, does not make them look dead. */
   private List<NodeReport> relay(List<String> nodes) {
     String relay = nodes.stream().filter(answered::contains).findFirst().orElse(nodes.getFirst());
-    SurveyRequest request = SurveyRequest.newBuilder().addAllNodes(nodes).build();
+    SurveyRequest request = SurveyRequest.newBuilder().addAllNodes(nodes).setPace(pace).build();
     Promise<SurveyReply> reply =
         rpc.call(relay, Exchange.CONTROL_SLOT, RELAY, request, lane.deadline(RELAY_MILLIS));
     List<NodeReport> reports = new ArrayList<>();
@@ -83,12 +97,13 @@ final class Survey {
     }
     List<String> missing = new ArrayList<>(nodes);
     reports.forEach(report -> missing.remove(report.getAddress()));
-    reports.addAll(ask(missing));
+    reports.addAll(ask(missing, pace));
     return reports;
   }
 
-  private List<NodeReport> ask(List<String> nodes) {
-    SurveyRequest request = SurveyRequest.newBuilder().setAsker(rpc.self()).build();
+  private List<NodeReport> ask(List<String> nodes, Pace lastPace) {
+    SurveyRequest request =
+        SurveyRequest.newBuilder().setAsker(rpc.self()).setPace(lastPace).build();
     Deadline deadline = lane.deadline(REPORT_MILLIS);
     List<Promise<NodeReport>> replies =
         nodes.stream()

@@ -13,6 +13,7 @@ import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.Timings;
+import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.collector.Collector;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
@@ -83,6 +84,11 @@ public final class Node {
   /** Puts the latency that a front end measures into the status. Call it before {@link #start}. */
   public void reportTimings(Supplier<Timings> source) {
     membership.reportTimings(source);
+  }
+
+  /** For a start into a busy cluster. Call it before {@link #start}. */
+  public void warmUpWith(WarmUp warmUp) {
+    membership.warmUpWith(warmUp);
   }
 
   /** Listens to the network, and founds, joins or resumes. Ends when the node {@link #isReady}. */

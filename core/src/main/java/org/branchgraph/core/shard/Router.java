@@ -35,6 +35,9 @@ public final class Router {
   /** Longer than a failover takes. */
   private static final long OUTAGE_NANOS = 3_000_000_000L;
 
+  /** A handover is over in a few milliseconds; an election takes a second. */
+  private static final long FIRST_PROBE_PERIOD_MILLIS = 6;
+
   private static final long PROBE_PERIOD_MILLIS = 50;
   private static final long PROBE_MILLIS = 2000;
   private static final long FIRST_TRY_MILLIS = 700;
@@ -251,9 +254,13 @@ public final class Router {
     route.searchUntilNanos = wantedUntil.nanos();
     lane.start(
         () -> {
+          long pause = FIRST_PROBE_PERIOD_MILLIS;
           do {
-            probe(shard, route, found);
-            lane.sleep(PROBE_PERIOD_MILLIS);
+            Deadline period = lane.deadline(PROBE_PERIOD_MILLIS);
+            List<Promise<ReplicaStatus>> replies = probe(shard, route, found);
+            lane.sleep(pause);
+            replies.forEach(reply -> reply.endsBy(period));
+            pause = Math.min(PROBE_PERIOD_MILLIS, pause * 3 / 2);
           } while (!found.isDone() && lane.nanos() < route.searchUntilNanos);
           endSearch(route, found);
         });
@@ -267,12 +274,13 @@ public final class Router {
     found.complete(Done.DONE);
   }
 
-  private void probe(int shard, Route route, Promise<Done> found) {
+  private List<Promise<ReplicaStatus>> probe(int shard, Route route, Promise<Done> found) {
     List<String> nodes = members(shard);
     if (route.rumour != null && !nodes.contains(route.rumour)) {
       nodes.add(route.rumour);
     }
     StatusRequest request = StatusRequest.getDefaultInstance();
+    List<Promise<ReplicaStatus>> replies = new ArrayList<>();
     for (String node : nodes) {
       Promise<ReplicaStatus> reply =
           rpc.call(node, shard, ShardCalls.STATUS, request, lane.deadline(PROBE_MILLIS));
@@ -282,7 +290,9 @@ public final class Router {
               endSearch(route, route.found == null ? found : route.found);
             }
           });
+      replies.add(reply);
     }
+    return replies;
   }
 
   /** Whether the status comes from a leader no older than the one already trusted. */

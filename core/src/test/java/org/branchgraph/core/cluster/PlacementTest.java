@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.branchgraph.core.catalog.CatalogView;
@@ -76,7 +77,7 @@ class PlacementTest {
     Function<List<NodeReport>, Seat> target =
         reports -> {
           Census census = new Census(view, reports);
-          return new Plan(census).target(Iterables.get(census.groups(), 1), lost);
+          return new Plan(census, Set.of()).target(Iterables.get(census.groups(), 1), lost, true);
         };
 
     assertThat(target.apply(all).node.getHost()).isEqualTo(host);

@@ -54,9 +54,10 @@ public final class Lanes implements AutoCloseable {
     lanes.forEach(ThreadLane::start);
   }
 
+  /** Returns once no task runs any more. Call it from none of them. */
   @Override
   public void close() {
     lanes.forEach(ThreadLane::stop);
-    workers.shutdown();
+    workers.close();
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.server.lane;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -48,6 +49,7 @@ final class ThreadLane implements Lane {
   void stop() {
     stopped = true;
     LockSupport.unpark(thread);
+    Uninterruptibles.joinUninterruptibly(thread);
   }
 
   @Override

@@ -8,17 +8,13 @@ import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
-import org.branchgraph.api.Entity;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.NodeStatus;
@@ -28,7 +24,6 @@ import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.Nemesis;
@@ -43,47 +38,6 @@ import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 class StewardTest {
-  /** Creates entities on a branch, one a commit, until it is stopped. */
-  private static final class Writer {
-    private final SimBranch branch;
-    private final List<String> acknowledged = new ArrayList<>();
-    private final List<Promise<Done>> fibers = new ArrayList<>();
-    private int next;
-    private int failures;
-    private long slowestMillis;
-    private boolean stopped;
-
-    Writer(SimCluster cluster, SimBranch branch, int count, long pauseMillis) {
-      this.branch = branch;
-      for (int i = 0; i < count; i++) {
-        SimBranch own = cluster.client().branch(branch);
-        fibers.add(cluster.world().start(() -> write(cluster.world(), own, pauseMillis)));
-      }
-    }
-
-    private void write(World world, SimBranch own, long pauseMillis) {
-      while (!stopped) {
-        String id = "w" + next++;
-        long began = world.millis();
-        if (ClientError.codeOf(() -> own.write(tx -> tx.create(id, "T", Map.of()))) == null) {
-          acknowledged.add(id);
-        } else {
-          failures++;
-        }
-        slowestMillis = Math.max(slowestMillis, world.millis() - began);
-        world.sleep(pauseMillis);
-      }
-    }
-
-    void stopAndCheck() {
-      stopped = true;
-      Promise.awaitAll(fibers);
-      Set<String> found =
-          branch.read(tx -> tx.scan()).stream().map(Entity::getId).collect(Collectors.toSet());
-      assertThat(acknowledged).isNotEmpty().allMatch(found::contains);
-    }
-  }
-
   private static Writer trickle(SimCluster cluster) {
     return new Writer(cluster, cluster.client().branch("main"), 2, 200);
   }

@@ -1,0 +1,48 @@
+package org.branchgraph.core.cluster;
+
+import java.util.List;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control lane's knowledge of one site. A lane that is overloaded answers late, which is when
+ * the steward most needs to hear of it, so its last answer stands in for a while.
+ */
+final class SiteReports {
+  private static final long KEPT_MILLIS = 10_000;
+
+  private final Lane control;
+  private final Site site;
+  private @Nullable Promise<List<ReplicaReport>> asked;
+  private List<ReplicaReport> latest = List.of();
+  private Deadline keptUntil;
+
+  SiteReports(Lane control, Site site) {
+    this.control = control;
+    this.site = site;
+    keptUntil = control.deadline(0);
+  }
+
+  /** Asks the site, unless it still owes an answer. */
+  Promise<List<ReplicaReport>> ask(Rules rules) {
+    if (asked == null || asked.isDone()) {
+      asked = control.spawn(() -> fetch(rules));
+    }
+    return asked;
+  }
+
+  List<ReplicaReport> latest() {
+    return keptUntil.passed() ? List.of() : latest;
+  }
+
+  private List<ReplicaReport> fetch(Rules rules) {
+    latest =
+        control.on(site.lane(), () -> site.report(rules)).await().stream()
+            .map(ReplicaReport.Builder::build)
+            .toList();
+    keptUntil = control.deadline(KEPT_MILLIS);
+    return latest;
+  }
+}

@@ -1,0 +1,52 @@
+package org.branchgraph.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.branchgraph.core.node.Host;
+import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.server.lane.Lanes;
+import org.branchgraph.storage.RocksStore;
+import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.Transport;
+
+/** The threads, sockets and files that one node runs on. */
+record Machinery(Transport transport, RocksStore store, RaftReplication replication, Lanes lanes)
+    implements Closeable {
+
+  /** The store's native library must have been loaded. The lanes are not started. */
+  static Machinery open(
+      Address address,
+      Certificates certificates,
+      DataFolder folder,
+      int lanes,
+      long storeBytes,
+      RaftReplication.Alarms alarms)
+      throws IOException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    Transport transport = new Transport(address.forPeers(), certificates);
+    RocksStore store = RocksStore.open(folder.store(), storeBytes, cores);
+    var replication = new RaftReplication(folder.log(), transport, store, alarms);
+    return new Machinery(transport, store, replication, new Lanes(lanes, cores));
+  }
+
+  Host host() {
+    return new Host(
+        transport.network(),
+        lanes.all(),
+        store,
+        replication,
+        () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+        new SecureRandom());
+  }
+
+  @Override
+  public void close() {
+    replication.close();
+    lanes.close();
+    transport.close();
+    store.close();
+  }
+}

@@ -1,0 +1,115 @@
+package org.branchgraph.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.branchgraph.core.cluster.WarmUp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Warms this process up on a {@link ScratchCluster}, until the JIT compiler has little left to do.
+ * A cold JVM needs several times the processor for the same work, and stalls as it loads classes.
+ */
+final class Rehearsal implements WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final long HEAP_BYTES_MIN = 700L << 20;
+  private static final long FREE_BYTES_MIN = 1L << 30;
+  private static final long SECONDS_MAX = 90;
+  private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
+
+  /** The optimizing compiler takes a method up only after thousands of calls. */
+  private static final long TRANSACTIONS_MIN = 30_000;
+
+  /** It is over once the compiler has worked for less than this in a few looks running. */
+  private static final long QUIET_MILLIS_PER_LOOK = 200;
+
+  private static final int QUIET_LOOKS = 3;
+
+  /** Set on the rehearsal's thread, and so on all threads of its cluster. */
+  private static final ThreadLocal<Boolean> STAGED = new InheritableThreadLocal<>();
+
+  private final DataFolder folder;
+  private final boolean tls;
+
+  /** Removes what a crash has left of an earlier one. */
+  Rehearsal(DataFolder folder, boolean tls) throws IOException {
+    this.folder = folder;
+    this.tls = tls;
+    clear();
+  }
+
+  @Override
+  public CompletableFuture<?> start(BooleanSupplier wanted) {
+    if (Runtime.getRuntime().maxMemory() < HEAP_BYTES_MIN || folder.freeBytes() < FREE_BYTES_MIN) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return CompletableFuture.runAsync(
+        () -> run(wanted), Thread.ofPlatform().name("rehearsal").daemon()::start);
+  }
+
+  private void run(BooleanSupplier wanted) {
+    LOG.info("The cluster is busy, so this node warms up on a scratch cluster before it leads");
+    long began = System.nanoTime();
+    PrintStream log = System.err;
+    System.setErr(markingStaged(log));
+    STAGED.set(true);
+    try {
+      try (var cluster = ScratchCluster.start(folder.scratch(), tls);
+          var traffic = new ScratchTraffic(cluster.connect())) {
+        awaitCompiler(traffic, () -> wanted.getAsBoolean() && secondsSince(began) < SECONDS_MAX);
+        LOG.info("Ran {} transactions; {} failed", traffic.transactions(), traffic.failures());
+      } finally {
+        clear();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("The warm-up was cut short: {}", e.toString());
+    } finally {
+      STAGED.remove();
+      System.setErr(log);
+    }
+    LOG.info("Warmed up for {} s", secondsSince(began));
+  }
+
+  private static void awaitCompiler(ScratchTraffic traffic, BooleanSupplier wanted) {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    for (int quiet = 0; compiler != null && quiet < QUIET_LOOKS && wanted.getAsBoolean(); ) {
+      long before = compiler.getTotalCompilationTime();
+      Uninterruptibles.sleepUninterruptibly(LOOK_PERIOD);
+      boolean rested = compiler.getTotalCompilationTime() - before < QUIET_MILLIS_PER_LOOK;
+      quiet = rested && traffic.transactions() >= TRANSACTIONS_MIN ? quiet + 1 : 0;
+    }
+  }
+
+  /** The scratch cluster's founding and elections must not read as the real one's. */
+  private static PrintStream markingStaged(PrintStream log) {
+    return new PrintStream(log, true, log.charset()) {
+      @Override
+      public void println(String line) {
+        super.println(STAGED.get() == null ? line : line + " (scratch cluster)");
+      }
+    };
+  }
+
+  private static long secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / SECONDS.toNanos(1);
+  }
+
+  private void clear() throws IOException {
+    Path scratch = folder.scratch();
+    if (Files.exists(scratch)) {
+      MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package org.branchgraph.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CollectorGrpc;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.Get;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.RunPassRequest;
+import org.branchgraph.api.SetContent;
+import org.branchgraph.api.SetProps;
+import org.branchgraph.api.Traverse;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.graph.Keys;
+
+/** Every common kind of request, on a wide branch and on forks, again and again until closed. */
+final class ScratchTraffic implements AutoCloseable {
+  private static final int ENTITIES = 4000;
+  private static final int ENTITIES_PER_COMMIT = 100;
+  private static final int FORKS = 32;
+  private static final int USERS = 16;
+  private static final int CONTENT_BYTES_MAX = 1200;
+  private static final long CALL_SECONDS = 10;
+  private static final Duration USER_PAUSE = Duration.ofMillis(5);
+  private static final Duration UPKEEP_PAUSE = Duration.ofSeconds(1);
+
+  private final Channel first;
+  private final List<ScratchSession> sessions;
+  private final List<Integer> forks = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final AtomicLong transactions = new AtomicLong();
+  private volatile boolean closed;
+
+  ScratchTraffic(List<Channel> nodes) {
+    first = nodes.getFirst();
+    sessions = nodes.stream().map(ScratchSession::new).toList();
+    for (int from = 0; from < ENTITIES; from += ENTITIES_PER_COMMIT) {
+      Request.Builder load = begin(Charter.MAIN_ID, true);
+      for (int i = from; i < from + ENTITIES_PER_COMMIT; i++) {
+        load.addEdits(create(id(i)));
+        load.addEdits(link(i == 0 ? Keys.ROOT : id(below(i)), id(i)));
+      }
+      sessions.getFirst().commit(load);
+    }
+    IntStream.range(0, FORKS).forEach(i -> forks.add(fork("fork-" + i)));
+    IntStream.range(0, USERS).forEach(i -> repeat(this::transact, USER_PAUSE));
+    repeat(this::upkeep, UPKEEP_PAUSE);
+  }
+
+  long transactions() {
+    return transactions.get();
+  }
+
+  long failures() {
+    return sessions.stream().mapToLong(ScratchSession::failures).sum();
+  }
+
+  private void repeat(Runnable work, Duration pause) {
+    Runnable loop =
+        () -> {
+          while (!closed) {
+            work.run();
+            Uninterruptibles.sleepUninterruptibly(pause);
+          }
+        };
+    threads.add(Thread.ofPlatform().name("scratch-user").daemon().start(loop));
+  }
+
+  private void transact() {
+    ScratchSession session = sessions.get(below(sessions.size()));
+    int branch = below(4) == 0 ? Charter.MAIN_ID : forks.get(below(FORKS));
+    Request.Builder weak = begin(branch, false);
+    switch (below(16)) {
+      case 0 -> transfer(session, branch);
+      case 1 ->
+          session.read(
+              weak.setTraverse(
+                  Traverse.newBuilder().setStart(anyId()).setIncoming(toss()).setLimit(20)));
+      case 2 ->
+          session.read(weak.setLinks(ListLinks.newBuilder().setId(anyId()).setIncoming(toss())));
+      case 3, 4, 5, 6, 7, 8 ->
+          session.read(
+              weak.setGet(
+                  Get.newBuilder().addIds(anyId()).setLinks(true).setContent(below(8) == 0)));
+      default -> session.commit(weak.addAllEdits(anyEdits()));
+    }
+    transactions.incrementAndGet();
+  }
+
+  private static void transfer(ScratchSession session, int branch) {
+    List<String> ids = List.of(anyId(), anyId(), anyId());
+    Request.Builder read =
+        begin(branch, true).setGet(Get.newBuilder().addAllIds(ids).setLinks(toss()));
+    Request.Builder write =
+        Request.newBuilder().addEdits(set(ids.getFirst())).addEdits(set(ids.getLast()));
+    session.commit(read, toss() ? write : write.addEdits(link(ids.getFirst(), anyId())));
+  }
+
+  private static List<Edit> anyEdits() {
+    String id = anyId();
+    Edit.Builder edit = Edit.newBuilder();
+    return switch (below(10)) {
+      case 0, 1 -> List.of(link(id, anyId()));
+      case 2 -> List.of(edit.setUnlink(link(id, anyId()).getLink()).build());
+      case 3 -> {
+        String made = id(ENTITIES + below(1 << 30));
+        yield List.of(create(made), link(id, made));
+      }
+      case 4 ->
+          List.of(
+              edit.setSetContent(SetContent.newBuilder().setId(id).setContent(content())).build());
+      default -> List.of(set(id));
+    };
+  }
+
+  private void upkeep() {
+    try {
+      String name = "passing-" + transactions();
+      fork(name);
+      branches().deleteBranch(BranchName.newBuilder().setName(name).build());
+      CollectorGrpc.newBlockingStub(first)
+          .withDeadlineAfter(CALL_SECONDS, SECONDS)
+          .runPass(RunPassRequest.newBuilder().setRequestId(transactions()).build());
+    } catch (StatusRuntimeException refused) {
+      // The code has run, whatever the answer.
+    }
+  }
+
+  private int fork(String name) {
+    var request = ForkRequest.newBuilder().setParent(Charter.MAIN_ID).addNames(name);
+    return branches().fork(request.build()).getBranches(0).getId();
+  }
+
+  private BranchesGrpc.BranchesBlockingStub branches() {
+    return BranchesGrpc.newBlockingStub(first).withDeadlineAfter(CALL_SECONDS, SECONDS);
+  }
+
+  private static Request.Builder begin(int branch, boolean strong) {
+    var begin = Begin.newBuilder().setBranch(branch).setStrong(strong).setStretches(below(64) == 0);
+    return Request.newBuilder().setBegin(begin);
+  }
+
+  private static Edit create(String id) {
+    var entity = Entity.newBuilder().setId(id).setType("T").setContent(content());
+    IntStream.range(0, 4).forEach(i -> entity.addProps(prop(i)));
+    return Edit.newBuilder().setCreate(entity).build();
+  }
+
+  private static Edit set(String id) {
+    return Edit.newBuilder()
+        .setSet(SetProps.newBuilder().setId(id).addProps(prop(below(5))))
+        .build();
+  }
+
+  private static Edit link(String source, String target) {
+    var link = Link.newBuilder().setSource(source).setType("to").setTarget(target);
+    return Edit.newBuilder().setLink(link.setKey("k" + below(1000))).build();
+  }
+
+  private static Prop prop(int number) {
+    Value.Builder value = Value.newBuilder();
+    switch (number % 3) {
+      case 0 -> value.setInteger(below(1 << 20));
+      case 1 -> value.setReal(below(1000) / 8.0);
+      default -> value.setText(anyId());
+    }
+    return Prop.newBuilder().setName("p" + number).setValue(value).build();
+  }
+
+  private static ByteString content() {
+    return ByteString.copyFrom(new byte[below(CONTENT_BYTES_MAX)]);
+  }
+
+  /** Low numbers come up far more often, so that there are hits, misses and conflicts. */
+  private static String anyId() {
+    return id((int) Math.pow(ENTITIES, ThreadLocalRandom.current().nextDouble()) - 1);
+  }
+
+  private static String id(int number) {
+    return "entity/" + number;
+  }
+
+  private static int below(int bound) {
+    return ThreadLocalRandom.current().nextInt(bound);
+  }
+
+  private static boolean toss() {
+    return below(2) == 0;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(Uninterruptibles::joinUninterruptibly);
+  }
+}

@@ -1,0 +1,146 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.node;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+class BalanceTest {
+  /** Keeps every shard of a small cluster busy. */
+  private static List<Writer> crowd(SimCluster cluster) {
+    SimBranch main = cluster.client().branch("main");
+    List<String> names = IntStream.range(0, 3).mapToObj(i -> "fork" + i).toList();
+    return main.forkMany(names, 0).stream().map(fork -> new Writer(cluster, fork, 4, 10)).toList();
+  }
+
+  @Test
+  void aNodeThatReturnsToABusyClusterLeadsNothingUntilItIsWarm() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          List<Writer> writers = crowd(cluster);
+          SimNode returning = world.pick(cluster.nodes());
+          CompletableFuture<Done> warm = new CompletableFuture<>();
+          returning.warmUpWith(wanted -> warm);
+          world.sleep(3000);
+
+          returning.stop();
+          returning.start();
+          for (int second = 0; second < 10; second++) {
+            world.sleep(1000);
+            assertThat(node(cluster.status(), returning.name()).getLeaders()).isZero();
+          }
+          warm.complete(Done.DONE);
+
+          awaitSettled(cluster, status -> node(status, returning.name()).getCommitsPerSecond() > 0);
+          writers.forEach(Writer::stopAndCheck);
+        });
+  }
+
+  @Test
+  void aNodeThatReturnsToAQuietClusterTakesItsShardsBackCold() {
+    World.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimNode returning = cluster.node(1);
+          AtomicBoolean asked = new AtomicBoolean();
+          returning.warmUpWith(wanted -> CompletableFuture.completedFuture(asked.getAndSet(true)));
+
+          returning.stop();
+          returning.start();
+
+          awaitSettled(cluster, status -> node(status, returning.name()).getLeaders() == 2);
+          assertThat(asked).isFalse();
+        });
+  }
+
+  @Test
+  void aNodeAnswersTheStewardWhileItsDataLaneIsSecondsBehind() {
+    World.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withLanes(2));
+          SimNode swamped = cluster.node(1);
+          int leaders = node(cluster.status(), swamped.name()).getLeaders();
+          Lane lane = Objects.requireNonNull(swamped.door()).frontend().lane();
+          AtomicBoolean drained = new AtomicBoolean();
+          IntStream.range(0, 400_000).forEach(unused -> lane.execute(() -> {}));
+          lane.execute(() -> drained.set(true));
+
+          ClusterStatus status =
+              cluster
+                  .client(cluster.node(0))
+                  .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+
+          assertThat(drained).isFalse();
+          assertThat(node(status, swamped.name()).getState()).isEqualTo(NodeStatus.State.UP);
+          assertThat(node(status, swamped.name()).getLeaders()).isEqualTo(leaders).isPositive();
+        });
+  }
+
+  @Test
+  void aVeryHotBranchReachesSeveralNodesWithinSeconds() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(8).withRules(rules -> rules.setSplitLoad(100)));
+          SimBranch hot = cluster.client().branch("main").fork("hot");
+          Writer writer = new Writer(cluster, hot, 16, 10);
+
+          world.sleep(10_000);
+
+          writer.stopAndCheck();
+          Set<String> leaders = new HashSet<>();
+          IntStream.range(0, 30)
+              .forEach(i -> leaders.add(cluster.shardOf(hot, "w" + i).getLeader()));
+          assertThat(leaders).hasSizeGreaterThanOrEqualTo(3);
+        });
+  }
+
+  @Test
+  void idleShardsStayWhereTheyAreWhenOthersGetWork() {
+    World.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(8).withShards(1, 7));
+          List<List<String>> before = placesOfForkShards(cluster);
+          Writer writer = new Writer(cluster, cluster.client().branch("main"), 4, 10);
+
+          world.sleep(20_000);
+
+          writer.stopAndCheck();
+          assertThat(placesOfForkShards(cluster)).isEqualTo(before);
+        });
+  }
+
+  private static List<List<String>> placesOfForkShards(SimCluster cluster) {
+    return cluster.status().getShardsList().stream()
+        .filter(shard -> shard.getId() > 1)
+        .<List<String>>map(ShardStatus::getReplicasList)
+        .toList();
+  }
+}
