@@ -14,6 +14,12 @@ class TortureTest {
   }
 
   @Test
+  void aFullDiskCostsNoCommit() {
+    JsonNode counts = torture("mixed", "--seconds=10", "--faults=full-disk", "--no-partner");
+    assertThat(counts.get("faults").asInt()).isPositive();
+  }
+
+  @Test
   void revivedGarbageSurvivesAndTheRestGoes() {
     JsonNode counts = torture("collector", "--seconds=10", "--scale=0.02", "--faults=kill");
     assertThat(counts.get("groups_collected").asInt()).isPositive();

@@ -38,6 +38,7 @@ public final class Nemesis {
     LOSS,
     DELAY,
     STALLS,
+    SLOW_DISK,
     CLOCK_SKEW,
     CLOCK_JUMP,
     USURPER,
@@ -120,6 +121,9 @@ public final class Nemesis {
       case LOSS -> forAWhile(() -> network.setLoss(between(0.01, 0.3)), () -> network.setLoss(0));
       case DELAY -> forAWhile(this::delay, () -> network.setDelay(0, 0));
       case STALLS -> forAWhile(() -> stall(node, between(0.01, 0.2)), () -> stall(node, 0));
+      case SLOW_DISK ->
+          forAWhile(
+              () -> slowDisk(node, world.pick(List.of(20L, 150L, 600L))), () -> slowDisk(node, 0));
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
       case CLOCK_JUMP -> jumpClock(node);
       case USURPER -> usurp(anyGroup(), node);
@@ -186,6 +190,10 @@ public final class Nemesis {
 
   private static void stall(SimNode node, double chance) {
     node.host().setStallChance(chance);
+  }
+
+  private void slowDisk(SimNode node, long syncMillis) {
+    cluster.replication().setSyncMillis(node.address(), syncMillis);
   }
 
   /** One at a time: nothing can tell the time if most clocks are far off. */

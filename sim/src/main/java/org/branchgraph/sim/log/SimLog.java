@@ -225,7 +225,14 @@ final class SimLog implements ReplicatedLog {
   }
 
   void send(Member to, Consumer<SimLog> message) {
-    world.network().carry(self.getNode(), to.getNode(), () -> deliver(to, message));
+    Runnable post =
+        () -> world.network().carry(self.getNode(), to.getNode(), () -> deliver(to, message));
+    long syncMillis = cluster.syncMillis(self.getNode());
+    if (syncMillis == 0) {
+      post.run();
+    } else {
+      lane.schedule(syncMillis, post);
+    }
   }
 
   private void deliver(Member to, Consumer<SimLog> message) {

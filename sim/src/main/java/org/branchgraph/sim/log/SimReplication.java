@@ -36,6 +36,7 @@ public final class SimReplication {
   private final Set<Identity> everHadState = new HashSet<>();
   private final Set<Identity> destroyed = new HashSet<>();
   private final Set<Seat> held = new HashSet<>();
+  private final Map<String, Long> syncMillis = new HashMap<>();
   private double compactionChance = 0.01;
 
   /** What one process uses. */
@@ -74,6 +75,15 @@ public final class SimReplication {
 
   public void releaseAll() {
     held.clear();
+  }
+
+  /** Makes all that a node's members send wait so long for its disk. */
+  public void setSyncMillis(String node, long millis) {
+    syncMillis.put(node, millis);
+  }
+
+  long syncMillis(String node) {
+    return syncMillis.getOrDefault(node, 0L);
   }
 
   /** How often, per tick, a member drops its applied entries, so that laggards need snapshots. */

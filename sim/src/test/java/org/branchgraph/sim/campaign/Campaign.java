@@ -45,7 +45,8 @@ final class Campaign {
       Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
   private static final Set<Fault> OF_THE_PARTNER =
       Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
-  private static final Set<Fault> OF_ONE_NODE = Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP);
+  private static final Set<Fault> OF_ONE_NODE =
+      Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP, Fault.SLOW_DISK);
 
   private final World world;
   private final SimCluster cluster;

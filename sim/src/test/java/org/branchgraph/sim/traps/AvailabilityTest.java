@@ -47,12 +47,27 @@ class AvailabilityTest {
 
   @Test
   void commitsResumeWithinTwoSecondsOfACrash() {
-    Stage.play(stage -> resumesInTime(stage, SimNode::crash));
+    Stage.play(stage -> resumesInTime(stage, stage.world.random().nextInt(3), SimNode::crash));
   }
 
   @Test
   void commitsResumeWithinTwoSecondsOfAFreeze() {
-    Stage.play(stage -> resumesInTime(stage, SimNode::pause));
+    Stage.play(stage -> resumesInTime(stage, stage.world.random().nextInt(3), SimNode::pause));
+  }
+
+  @Test
+  void commitsAndWeakReadsKeepTheirBoundsWhenTheCatalogsLeaderDies() {
+    Stage.play(
+        stage -> {
+          int victim = stage.cluster.nodes().indexOf(stage.cluster.leaderOf(0));
+          resumesInTime(stage, victim, stage.world.chance(0.5) ? SimNode::crash : SimNode::pause);
+          long acknowledged = stage.world.millis();
+          long level = stage.via((victim + 1) % 3).strong().number(stage.left, "level");
+          SimBranch reader = stage.via((victim + 2) % 3);
+          stage.world.sleep(acknowledged + 5000 - stage.world.millis());
+
+          assertThat(reader.weak().number(stage.right, "level")).isEqualTo(level);
+        });
   }
 
   @Test
@@ -135,8 +150,7 @@ class AvailabilityTest {
   }
 
   /** The victim also coordinates a commit, which leaves prepares behind. */
-  private static void resumesInTime(Stage stage, Consumer<SimNode> fault) {
-    int victim = stage.world.random().nextInt(3);
+  private static void resumesInTime(Stage stage, int victim, Consumer<SimNode> fault) {
     SimTransaction doomed = stage.via(victim).weak();
     setBoth(stage, doomed, 5);
     stage.attempt(doomed::commit);

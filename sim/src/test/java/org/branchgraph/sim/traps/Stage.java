@@ -66,6 +66,11 @@ final class Stage {
     Seeds.run(SEEDS, world -> scene.accept(new Stage(world)));
   }
 
+  /** For a scene that is costly, and has no race in it. */
+  static void playOnce(Consumer<Stage> scene) {
+    Seeds.run(1, world -> scene.accept(new Stage(world)));
+  }
+
   SimNode node(int index) {
     return cluster.node(index);
   }

@@ -10,9 +10,10 @@ import java.util.stream.Stream;
 import org.branchgraph.bench.Tools;
 import org.branchgraph.local.LocalNode;
 
-/** Changes the folder of a node that is not running. */
+/** Tampers with a node's files. */
 final class Disks {
   private static final int DAMAGED_BYTES = 64;
+  private static final int FILE_SIZE_BITS_MAX = 22;
   private static final int FILE_BYTES_MIN = 4096;
 
   private Disks() {}
@@ -26,6 +27,12 @@ final class Disks {
   static void restore(LocalNode node, Path copy) {
     node.wipe();
     Tools.run("mv", copy.toString(), node.dir().toString());
+  }
+
+  /** Until the process ends, its writes past some point of any file are cut short or fail. */
+  static void refuseWrites(LocalNode node, SplittableRandom random) {
+    long fileBytesMax = 1L << random.nextInt(FILE_SIZE_BITS_MAX);
+    Tools.run("prlimit", "--pid=" + node.pid(), "--fsize=" + fileBytesMax);
   }
 
   /** Inverts some bytes in one of the data files, and returns which. */

@@ -10,6 +10,7 @@ public enum FaultKind {
   WIPE,
   OLD_DISK,
   CORRUPT,
+  FULL_DISK,
   KILL_ALL,
   PAUSE_MAJORITY,
   PARTITION,

@@ -118,6 +118,7 @@ public final class Nemesis {
             case WIPE -> wipe(node);
             case OLD_DISK -> rollBack(node);
             case CORRUPT -> corrupt(node);
+            case FULL_DISK -> fillDisk(node);
             case KILL_ALL -> killAll(node);
             case PAUSE_MAJORITY -> pause(othersThan(node));
             case PARTITION -> cut(node, othersThan(node), true);
@@ -184,6 +185,13 @@ public final class Nemesis {
     current += ", " + Disks.corrupt(node, random);
     mayStop.add(node);
     node.start();
+  }
+
+  /** The node may halt. Room is made only once it is down, as an operator would. */
+  private void fillDisk(LocalNode node) {
+    Disks.refuseWrites(node, random);
+    Tasks.sleep(hold());
+    killFor(node, Duration.ZERO);
   }
 
   /** All go at once, and the cluster must come back while one is still missing. */
