@@ -56,9 +56,10 @@ interface Side {
 
   /** Those of the entities that do not exist. */
   default List<String> missing(Collection<String> ids) {
-    Iterator<@Nullable ByteString> headers =
-        values(ids.stream().map(Keys::header).toList()).iterator();
-    return ids.stream().filter(id -> headers.next() == null).toList();
+    // In key order, a shard reads them with one cursor.
+    List<ByteString> keys = ids.stream().map(Keys::header).sorted(Spans.ORDER).toList();
+    Iterator<@Nullable ByteString> headers = values(keys).iterator();
+    return keys.stream().filter(key -> headers.next() == null).map(Keys::entity).toList();
   }
 
   /** Hands over the records of spans of any size, some at a time. */
