@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,7 @@ final class ElectionTimer implements Timer {
 
     void fireIfDeserted() {
       if (elections.isDeserted()) {
-        fire(() -> elections.lease().run(this::run));
+        fire(elections::lease);
       }
     }
 
@@ -65,7 +66,7 @@ final class ElectionTimer implements Timer {
         return;
       }
       if (elections.isLeaderSilent()) {
-        fire(this::run);
+        fire(elections::fullLease);
       } else {
         await();
       }
@@ -75,15 +76,11 @@ final class ElectionTimer implements Timer {
       host.loop().schedule(this::fireIfSilent, elections.untilCampaign(), MILLISECONDS);
     }
 
-    private void fire(Runnable campaign) {
+    private void fire(Supplier<ScopedValue.Carrier> lease) {
       if (over.compareAndSet(false, true)) {
         fired = true;
-        host.workers().execute(campaign);
+        host.workers().execute(() -> lease.get().run(() -> TimerPlugin.run(task)));
       }
-    }
-
-    private void run() {
-      TimerPlugin.run(task);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.branchgraph.raft;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -19,17 +20,28 @@ final class Elections {
   private static final int BALLOT_MILLIS = 500;
   private static final int BALLOT_DOUBLINGS_MAX = 3;
 
-  private static final ScopedValue<Boolean> LEASE_VOID = ScopedValue.newInstance();
+  /** Requests pile up behind a busy group, so its followers give up after two missed beats. */
+  private static final int BUSY_TIMEOUT_MILLIS = 600;
+
+  private static final int BUSY_MESSAGES_PER_SECOND = 100;
+
+  private static final ScopedValue<Integer> TIMEOUT_MILLIS = ScopedValue.newInstance();
 
   private final AtomicInteger ballots = new AtomicInteger();
   private final AtomicBoolean deserted = new AtomicBoolean();
   private volatile long leaderSeenNanos = System.nanoTime();
   private volatile String leader = "";
   private volatile int turn;
+  private volatile int timeoutMillis = Library.ELECTION_TIMEOUT_MILLIS;
 
-  /** Whether the library, on this thread, is to treat its leader as long silent. */
-  static boolean isLeaseVoid() {
-    return LEASE_VOID.orElse(false);
+  /** A race on these only miscounts a little. */
+  private long countedSinceNanos = System.nanoTime();
+
+  private int messages;
+
+  /** After how long a silence the library, on this thread, is to give its leader up. */
+  static int timeoutInScope() {
+    return TIMEOUT_MILLIS.orElse(Library.ELECTION_TIMEOUT_MILLIS);
   }
 
   /** The leader comes last, and the group is an offset, so that its groups spread over the rest. */
@@ -47,10 +59,18 @@ final class Elections {
 
   /** The node leads the group. Empty stands for a leader that is not known. */
   void settled(String node) {
-    leaderSeenNanos = System.nanoTime();
+    long now = System.nanoTime();
+    leaderSeenNanos = now;
     leader = node;
     deserted.set(false);
     ballots.set(0);
+    messages++;
+    if (now - countedSinceNanos > TimeUnit.SECONDS.toNanos(1)) {
+      boolean busy = messages > BUSY_MESSAGES_PER_SECOND;
+      timeoutMillis = busy ? BUSY_TIMEOUT_MILLIS : Library.ELECTION_TIMEOUT_MILLIS;
+      countedSinceNanos = now;
+      messages = 0;
+    }
   }
 
   /** Returns true if this is the first sign that the leader is gone. */
@@ -68,7 +88,12 @@ final class Elections {
    * timeout; a majority must be deserted too, so one bad connection deposes nobody.
    */
   ScopedValue.Carrier lease() {
-    return ScopedValue.where(LEASE_VOID, isDeserted());
+    return isDeserted() ? ScopedValue.where(TIMEOUT_MILLIS, 0) : fullLease();
+  }
+
+  /** For the regular check, which must leave a candidate that got this member's vote its time. */
+  ScopedValue.Carrier fullLease() {
+    return ScopedValue.where(TIMEOUT_MILLIS, timeoutMillis);
   }
 
   boolean isLeaderSilent() {
@@ -87,7 +112,7 @@ final class Elections {
   }
 
   private long millisUntilSilent() {
-    return Library.ELECTION_TIMEOUT_MILLIS - (System.nanoTime() - leaderSeenNanos) / 1_000_000;
+    return timeoutMillis - (System.nanoTime() - leaderSeenNanos) / 1_000_000;
   }
 
   /** Longer after each failed ballot, in case the disks or the network are just slow. */

@@ -141,7 +141,7 @@ final class Library {
   /**
    * The library deposes a leader whose heartbeats are answered late. On an overloaded machine its
    * successor would fare no better, so one that still hears from a majority gets longer. No read
-   * depends on this lease, nor on the followers' side of it, which {@link Elections} may void.
+   * depends on this lease, nor on the followers' side of it, which {@link Elections} may shorten.
    */
   private static final class LeaseOptions extends NodeOptions {
     private final Vouching vouching;
@@ -152,7 +152,7 @@ final class Library {
 
     @Override
     public int getElectionTimeoutMs() {
-      return Elections.isLeaseVoid() ? 0 : super.getElectionTimeoutMs();
+      return Elections.timeoutInScope();
     }
 
     @Override

@@ -13,15 +13,15 @@ class ElectionsTest {
   void theLeaseIsVoidOnlyBetweenLosingTheLeaderAndHearingOne() {
     elections.settled("a:1");
     assertThat(elections.lost("b:1")).isFalse();
-    assertThat(elections.lease().call(Elections::isLeaseVoid)).isFalse();
+    assertThat(elections.lease().call(Elections::timeoutInScope)).isPositive();
 
     assertThat(elections.lost("a:1")).isTrue();
     assertThat(elections.lost("a:1")).isFalse();
-    assertThat(elections.lease().call(Elections::isLeaseVoid)).isTrue();
-    assertThat(Elections.isLeaseVoid()).isFalse();
+    assertThat(elections.lease().call(Elections::timeoutInScope)).isZero();
+    assertThat(elections.fullLease().call(Elections::timeoutInScope)).isPositive();
 
     elections.settled("a:1");
-    assertThat(elections.lease().call(Elections::isLeaseVoid)).isFalse();
+    assertThat(elections.lease().call(Elections::timeoutInScope)).isPositive();
   }
 
   @Test
