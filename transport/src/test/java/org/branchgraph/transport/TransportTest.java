@@ -194,7 +194,7 @@ class TransportTest {
     hello[1]++;
     assertThatThrownBy(() -> Hello.parse(hello))
         .isInstanceOf(ProtocolException.class)
-        .hasMessageContaining("wire version 2");
+        .hasMessageContaining("wire version " + (Hello.WIRE_VERSION + 1));
   }
 
   @Test
