@@ -22,9 +22,26 @@ a greeting, and a member with no state, which knows nobody to ask, is checked to
 Followers hear only from their leader, which would leave one witness for each of them. So all members
 also exchange their counters once a second. That keeps the followers' connection warm for an election.
 
+## When the witnesses are down
+
+At first this case was only documented, as a loss of the forgotten writes. It was worse. The old disk's
+counter climbed past what the witness remembered, so the witness came back unwarned, with applied entries
+that the group had replaced. Raft compares only indexes and terms, and cannot mend that.
+
+| Option | Outcome |
+| --- | --- |
+| Always wait for every possible witness | Closes the gap, but a cluster could not restart with a minority missing. |
+| Wait for them only if the folder is a copy | Built. A file's time of birth survives a power cut and no copy. Its change time would also catch a restore over the old files, but `chown -R` at each mount, as container platforms do, would then block restarts. |
+| Compare committed terms when the witness returns | Misses two elections that reached the same term. |
+| A counter that leaps to the time at each start | Built. A forgotten value then lies in a gap, however many writes follow. The witness takes a leap only once the member has checked the old value, or the first message would erase the evidence. |
+
+Once the group has gone on, setting the old disk aside mends nothing: the third member has the new
+history too. So the witness is the one to go. It halts and is not refilled, since it holds the only copy of
+acknowledged commits, and since several witnesses that all started afresh could cost another shard its majority.
+
 ## What it does not catch
 
-An old disk whose witnesses are all out of reach. And a witness stores what it hears with its own next
+A volume rolled back in place still loses writes if all its witnesses are out of reach. And a witness stores what it hears with its own next
 append, so after a crash of its own it may be one write behind.
 
 The verdict sets a whole node's data aside, so a false one is dangerous: after a power cut it could hit

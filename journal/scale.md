@@ -29,8 +29,12 @@ refusals and 150,000 fibers, lag passed 19 s and grew, and leaders were lost.
 Participants now wait longer the wider the commit is, they take turns by rank, and a lane has at most
 about 256 such calls under way. Commits on fewer than eight shards are treated as before. In the same
 step the loader went from 1 MiB to 8 MiB a commit on wide branches, since 1 MiB had put 1.5 records on
-each shard. Loading then took 67 s. Both changed at once, so I cannot say that either is enough alone,
-and there is no test that stages the storm.
+each shard. Loading then took 67 s. Both changed at once, so I cannot say that either is enough alone.
+
+`WideCommitTest` stages the storm: 64 nodes, 20 commits on 64 shards, a gateway that dies before it
+announces them, and 300 ms of lag. Each participant was asked about each commit 62 times before the
+change, and about 10 times after; the test allows 16. A first staging on 8 nodes passed without the fix
+(6 against 2.4), because a lane recovers a commit once for all of its shards.
 
 `main` now starts on at most 256 shards, because a fork calls every one of them.
 

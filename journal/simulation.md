@@ -43,13 +43,31 @@ The model test and the staged races passed on the core's first run. The campaign
 | An exception in pruning. | A replica was removed while another was being pruned. | Skip it. |
 | A wiped node halted. | A collector call reached it before it had a catalog. | Refuse the call. |
 
-Wrong guesses of the tests, which were corrected: that a fork loses garbage which it only inherits; that
-wild clocks on one node at a time are one fault (a node reads its clock only at start, so they add up,
-and the fault now stays on one node); and that a strong read after the faults cannot conflict.
-
 Some 15,000 seeds of the campaign were played, in batches, each on the code of the moment; one takes
 about 0.85 s of a core. New kinds of failure kept coming to the end, at one to four a thousand seeds, so
 more seeds are still worth their time.
+
+## A second reading of the changed tests
+
+Every commit that removed or changed a line of the simulation's tests or of `torture` was read by a
+model that had written none of them.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| dc6e4a0 | Wild clocks stayed on one node | **Restored: it hid a bug.** A node voted with its start-up clock for as long as it ran, so clocks that were wrong one at a time added up. Three restarts moved the cluster five hours ahead, which ages data against P6. Nodes now vote with the machine's present clock. `ClockTest` stages it, and also showed that the drift was 1.25% where 1% is documented, so the step was halved. |
+| dc6e4a0 | Each mix has a writer | Sound: progress cannot be demanded of auditors alone. |
+| 03de77b | Young forks were not checked for garbage | The first check was wrong, since inherited garbage may stay, but the second skipped too much. Replaced: every branch is checked, and may keep only garbage that it inherited and never changed. |
+| 23794da | A stale snapshot counted only if it changed an answer | Restored, and by stamp, for weak snapshots and steady strong ones. It stays for strong snapshots that move, which promise no more. |
+| 1312af5 | The last read in calm was repeated on any conflict | Restored, with a steady snapshot. That showed that the campaign had never used one, although `transaction("strong")` does; three in ten now are. |
+| 6f9327f | A refusal could come 10 ms after the timeout | Restored. The simulated client now leaves time for the way back, as the real ones do. |
+| 0ac9f67 | Five users at 300 ms, for six at 250 | Restored. No reason was given. |
+| 9f877ec | Longer holds, counted from outside | Stricter, but it dropped the check that the holder's own snapshot stays whole. Both are made now. |
+| f55004b, 38d2ebe | Two clients' timeouts went from 10 s to 3 s | Sound: the limit that they are judged by is unchanged. |
+| 557a383 | A test waits 30 s before it expects `Expired` | Sound: the lease is a new feature, with its own test. |
+| acdf615 | The merge test's faults end after 20 s | Sound: they left no majority, and the checks of safety are unchanged. |
+| 7228761 | A set from a passed base is applied, not refused | Sound: the mirror must then equal its source, and a skipped base is still refused. |
+| 6f9327f | A read of the past may expire once it is older than retention; stores are flushed after the set-up | Sound: neither is promised otherwise. |
+| 378bc12, fbd303c, dc88e6c, 9efc16b, 1a685cb | What is corrupted, counted or staged | Sound: as strict or stricter. |
 
 ## Planted bugs
 
