@@ -75,6 +75,8 @@ final class JvmOptions {
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=15",
         "-XX:MaxTenuringThreshold=1",
+        // A follower must not lose the compiled code that it will need when it leads.
+        "-XX:NmethodSweepActivity=0",
         "-XX:ParallelGCThreads=" + threads);
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster;
 
 import static org.branchgraph.core.runtime.Done.DONE;
 
+import com.google.protobuf.Empty;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
 
 /** Starts and destroys this node's replicas, as the catalog says. It lives on the control lane. */
 final class Hosting {
+  static final Method<Empty, Empty> FLUSH =
+      new Method<>("cluster.flush", Empty.parser(), Empty.parser());
+
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long RETRY_MILLIS = 500;
 
@@ -60,6 +65,14 @@ final class Hosting {
     this.sites = sites;
     tenancies = new Tenancies(store);
     rounds = new Batcher<>(lane, unused -> reconcile());
+    parts
+        .rpc()
+        .serve(
+            FLUSH,
+            (slot, request) -> {
+              flush(lane, store);
+              return request;
+            });
     catalog.watch(List.of(Table.SHARDS, Table.CATALOG_GROUP, Changes.TABLE), this::reconcileSoon);
   }
 

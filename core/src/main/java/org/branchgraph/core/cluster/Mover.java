@@ -45,6 +45,7 @@ final class Mover {
   private static final long PERIOD_MILLIS = 500;
   private static final long STEP_MILLIS = 5000;
   private static final long ASK_MILLIS = 500;
+  private static final long FLUSH_MILLIS = 1000;
 
   /** How long a stand-in waits before it gives way, so that a flapping node is left alone. */
   private static final long SETTLE_MILLIS = 3000;
@@ -156,6 +157,7 @@ final class Mover {
   }
 
   private void split(Shard group, Change change) {
+    flushAhead(group);
     // The child cannot be reached until the catalog has its row, so make sure that it is up.
     Deadline deadline = lane.deadline(STEP_MILLIS);
     catalog.refresh(deadline);
@@ -163,6 +165,19 @@ final class Mover {
     Upkeep upkeep = Upkeep.newBuilder().setSplit(split).build();
     site.rpc().call(site.rpc().self(), group.getId(), ShardCalls.UPKEEP, upkeep, deadline).await();
     LOG.info("Split shard {} off shard {}", change.getChild(), group.getId());
+  }
+
+  /** A child serves nothing until its members have flushed, so leave them little to flush. */
+  private void flushAhead(Shard group) {
+    Deadline deadline = lane.deadline(FLUSH_MILLIS);
+    Empty empty = Empty.getDefaultInstance();
+    group.getMembersList().stream()
+        .map(
+            each ->
+                site.rpc()
+                    .call(each.getNode(), Exchange.CONTROL_SLOT, Hosting.FLUSH, empty, deadline))
+        .toList()
+        .forEach(Promise::settle);
   }
 
   /** A leader that must go leaves its removal to its successor. */
