@@ -3,8 +3,10 @@ package org.branchgraph.core.collector.mark;
 import static org.branchgraph.core.collector.mark.Vertices.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.branchgraph.core.graph.Keys;
@@ -14,9 +16,11 @@ import org.branchgraph.core.runtime.Done;
  * One worker's share of the union of all branches' links, and its marks. An entity is known by its
  * <i>home</i>: the vertex of the layer that created it. Other layers' vertices for it hang on that
  * one, so a link that any branch has counts for all that share its ends. For one thread at a time,
- * {@link #resolve} aside.
+ * {@link #index} and {@link #resolve} aside.
  */
 final class MarkGraph {
+  static final int INDEX_PARTS = 8;
+
   /** The index of homes, at its emptiest, and the stack. */
   private static final int INDEX_BYTES_PER_VERTEX = 36;
 
@@ -29,7 +33,8 @@ final class MarkGraph {
   private final int worker;
   private final int workers;
   private final Vertices vertices = new Vertices();
-  private final Long2IntOpenHashMap homes = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap[] homes = new Long2IntOpenHashMap[INDEX_PARTS];
+  private final int[] created = new int[INDEX_PARTS];
   private final BitSet marked = new BitSet();
 
   /** Vertices that have links and are no home. */
@@ -53,17 +58,15 @@ final class MarkGraph {
     this.worker = worker;
     this.workers = workers;
     bequests = new Bequests(lineage);
-    homes.defaultReturnValue(NONE);
   }
 
   void add(LayerSummary scan) {
     int link = 0;
     for (int i = 0; i < scan.getEntitiesCount(); i++) {
       int vertex = vertices.add(scan.getLayer(), scan.getEntities(i), scan.getTraits(i));
-      long key = Fingerprints.inLayer(scan.getLayer(), scan.getEntities(i));
-      boolean isHome =
-          vertices.has(vertex, Traits.CREATED) && homes.putIfAbsent(key, vertex) == NONE;
-      if (!isHome && scan.getDegrees(i) > 0) {
+      if (vertices.has(vertex, Traits.CREATED)) {
+        created[part(scan.getEntities(i))]++;
+      } else if (scan.getDegrees(i) > 0) {
         away.set(vertex);
       }
       for (int end = link + scan.getDegrees(i); link < end; link++) {
@@ -85,8 +88,34 @@ final class MarkGraph {
     return vertices.bytes() + bequests.bytes() + (long) INDEX_BYTES_PER_VERTEX * vertices.count();
   }
 
-  /** Call once, after the last {@link #add} and before anything below. */
-  void index() {
+  /**
+   * Call it for each part, on any threads, after the last {@link #add}. Returns the vertices that
+   * would be homes but for another with their fingerprint.
+   */
+  IntList index(int part) {
+    Long2IntOpenHashMap index = new Long2IntOpenHashMap(created[part]);
+    index.defaultReturnValue(NONE);
+    IntList doubles = new IntArrayList();
+    for (int vertex = 0; vertex < vertices.count(); vertex++) {
+      long entity = vertices.fingerprint(vertex);
+      if (part(entity) == part
+          && vertices.has(vertex, Traits.CREATED)
+          && index.putIfAbsent(Fingerprints.inLayer(vertices.layer(vertex), entity), vertex)
+              != NONE) {
+        doubles.add(vertex);
+      }
+    }
+    homes[part] = index;
+    return doubles;
+  }
+
+  private static int part(long entity) {
+    return (int) entity & (INDEX_PARTS - 1);
+  }
+
+  /** Hangs the other vertices on their homes. Call once, before anything below. */
+  Done join(List<IntList> doubles) {
+    doubles.forEach(some -> some.forEach(vertex -> away.set(vertex)));
     bequests.forEachInherited(
         (link, layer) -> {
           away.set(vertices.add(layer, link.getSource(), 0));
@@ -98,6 +127,7 @@ final class MarkGraph {
     if (isMine(root)) {
       lineage.forks(0, 0, Long.MAX_VALUE).forEach(trunk -> mark(home(trunk.getId(), root)));
     }
+    return Done.DONE;
   }
 
   private void attach(int vertex) {
@@ -109,7 +139,7 @@ final class MarkGraph {
 
   private int home(int layer, long entity) {
     for (int below = layer; below != 0; below = lineage.parent(below)) {
-      int home = homes.get(Fingerprints.inLayer(below, entity));
+      int home = homes[part(entity)].get(Fingerprints.inLayer(below, entity));
       if (home != NONE) {
         return home;
       }

@@ -4,6 +4,7 @@ import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,7 @@ final class MarkShare {
   private static final int SCANS_MIN = 36;
   private static final int SCANS_AT_ONCE = 12;
   private static final int VERTICES_PER_RESOLVE = 50_000;
-  private static final int RESOLVES_AT_ONCE = 8;
+  private static final int THREADS = 8;
   private static final long POLL_MILLIS = 200;
 
   /** A deep, narrow graph crosses workers in tiny batches, which are not worth a thread's wake. */
@@ -123,16 +124,17 @@ final class MarkShare {
         !left.isEmpty(); ) {
       left = load(left);
     }
-    withGraph(
-        true,
-        graph -> {
-          graph.index();
-          return Done.DONE;
-        });
+    List<IntList> doubles = withGraph(false, this::index);
+    withGraph(true, graph -> graph.join(doubles));
     withGraph(false, this::resolve);
     state.setLoaded(true);
     loaded.complete(Done.DONE);
     trace();
+  }
+
+  private List<IntList> index(MarkGraph graph) {
+    List<Integer> parts = IntStream.range(0, MarkGraph.INDEX_PARTS).boxed().toList();
+    return Parallel.map(lane, parts, THREADS, part -> pace.run(lane, () -> graph.index(part)));
   }
 
   private List<Done> resolve(MarkGraph graph) {
@@ -140,7 +142,7 @@ final class MarkShare {
     return Parallel.map(
         lane,
         IntStream.iterate(0, at -> at < count, at -> at + VERTICES_PER_RESOLVE).boxed().toList(),
-        RESOLVES_AT_ONCE,
+        THREADS,
         from ->
             pace.run(
                 lane, () -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE))));
