@@ -137,7 +137,8 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot", "stretches"]
+    BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
@@ -147,6 +148,7 @@ class Reply(_message.Message):
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
+    better_lane: int
     better_node: str
     committed: Committed
     entities: Entities
@@ -156,7 +158,7 @@ class Reply(_message.Message):
     problem: _graph_pb2.Problem
     snapshot: int
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ["begin", "commit", "edits", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]

@@ -141,6 +141,7 @@ final class NodeCommand implements Callable<Integer> {
   private Rules rules() {
     Rules.Builder rules =
         Policy.defaults().setReplicas(replicas).setRetentionMillis(retention.toMillis());
+    rules.setForkShards(Policy.forkShards(founders, lanes));
     for (Map.Entry<String, String> rule : otherRules.entrySet()) {
       try {
         TextFormat.merge(rule.getKey() + ": " + rule.getValue(), rules);

@@ -21,6 +21,7 @@ final class Answer {
   long id;
   long snapshot;
   String betterNode = "";
+  int betterLane;
   List<Stretch> stretches = List.of();
   @Nullable Problem problem;
   @Nullable Committed committed;

@@ -106,6 +106,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 8 << 3 | SIZED -> answer.committed = generated(Committed.parser());
         case 9 << 3 | SIZED ->
             answer.stretches = with(answer.stretches, generated(Stretch.parser()));
+        case 10 << 3 | NUMBER -> answer.betterLane = in.readUInt32();
         default -> in.skipField(tag);
       }
     }

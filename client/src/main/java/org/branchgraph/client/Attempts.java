@@ -37,8 +37,14 @@ final class Attempts {
   }
 
   Node next(String hint) {
+    return next(hint, 0);
+  }
+
+  /** With the lane of the hinted node to use, or 0 for any. */
+  Node next(String hint, int lane) {
     startedAt = System.nanoTime();
-    return nodes.choose(hint, failedNode);
+    Node onLane = lane == 0 || failedNode != null ? null : nodes.onLane(hint, lane);
+    return onLane != null && onLane.isHealthy() ? onLane : nodes.choose(hint, failedNode);
   }
 
   /** The deadline of an attempt that could be repeated: the first leaves time for other nodes. */
@@ -56,9 +62,10 @@ final class Attempts {
   boolean failed(Node node) {
     long now = System.nanoTime();
     failures++;
-    failedNode = node;
+    failedNode = nodes.named(node.address());
     if (now - startedAt > SLOW) {
       node.shun();
+      failedNode.shun();
       slowFailures++;
     }
     return deadline - now > RESERVE;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Conversation {
   private static final int PIECE_BYTES = 2 << 20;
+  private static final int FEW_EDITS = 100;
 
   /** More tries would only add to the load of a cluster that refuses because it is overloaded. */
   private static final int REFUSALS_MAX = 3;
@@ -127,7 +128,9 @@ final class Conversation {
       Session target = session;
       boolean first = target == null;
       if (target == null) {
-        target = attempts.next(route.nodeFor(firstEntity())).session();
+        // Many large transactions on one branch are better spread over the lanes.
+        int lane = edits.size() <= FEW_EDITS ? route.lane() : 0;
+        target = attempts.next(route.nodeFor(firstEntity()), lane).session();
         if (target.isBacklogged()) {
           // Another node would have to ask this one, so it is no way round.
           throw new UnavailableException(
@@ -241,7 +244,7 @@ final class Conversation {
 
       @Override
       void answered(Answer answer) {
-        route.learn(answer);
+        route.learn(answer, node.address());
         if (answer.problem != null) {
           ended();
           BranchgraphException error = BranchgraphException.of(answer.problem);

@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class Node {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> LANE =
+      Metadata.Key.of("branchgraph-lane", Metadata.ASCII_STRING_MARSHALLER);
   private static final int MESSAGE_BYTES_MAX = 128 << 20;
   private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
   private static final long SHUN_TIME = SECONDS.toNanos(5);
 
   private final Nodes nodes;
   private final String address;
+  private final int lane;
   private final Config config;
   private final Loop loop;
   private final AtomicInteger watchers = new AtomicInteger();
@@ -47,7 +50,8 @@ final class Node {
   private volatile long shunnedUntil = System.nanoTime();
   private @Nullable ManagedChannel channel;
 
-  Node(Nodes nodes, String address, Config config, Loop loop) {
+  Node(Nodes nodes, String address, int lane, Config config, Loop loop) {
+    this.lane = lane;
     this.nodes = nodes;
     this.address = address;
     this.config = config;
@@ -174,6 +178,9 @@ final class Node {
   Metadata headers() {
     var headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + config.token());
+    if (lane != 0) {
+      headers.put(LANE, Integer.toString(lane));
+    }
     return headers;
   }
 

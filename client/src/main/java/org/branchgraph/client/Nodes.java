@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Nodes {
   static final String THREADS = "branchgraph-client";
 
+  private record OnLane(String address, int lane) {}
+
   private final Config config;
   private final Supplier<Loop> loops;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
+  private final Map<OnLane, Node> onLanes = new ConcurrentHashMap<>();
   private final List<Node> all = new CopyOnWriteArrayList<>();
 
   /** Serves whatever has no better place, so that a small client needs one connection. */
@@ -66,9 +69,24 @@ final class Nodes {
     return other != null ? other : all.get(ThreadLocalRandom.current().nextInt(all.size()));
   }
 
+  /** A further connection to a known node, which that serves on the given lane. */
+  @Nullable Node onLane(String address, int lane) {
+    var place = new OnLane(address, lane);
+    Node known = onLanes.get(place);
+    if (known != null || closed || !byAddress.containsKey(address)) {
+      return closed ? null : known;
+    }
+    return onLanes.computeIfAbsent(
+        place, unused -> new Node(this, address, lane, config, loops.get()));
+  }
+
   boolean hasAlternativeTo(Node failing) {
     return !closed
-        && find(node -> node != failing && (node.isHealthy() || node.isResponsive())) != null;
+        && find(
+                node ->
+                    !node.address().equals(failing.address())
+                        && (node.isHealthy() || node.isResponsive()))
+            != null;
   }
 
   boolean hasSeveral() {
@@ -78,6 +96,7 @@ final class Nodes {
   void close() {
     closed = true;
     all.forEach(Node::close);
+    onLanes.values().forEach(Node::close);
   }
 
   /** Searches from a random start, so that the clients of a failed node spread out. */
@@ -93,13 +112,13 @@ final class Nodes {
     return null;
   }
 
-  private Node named(String address) {
+  Node named(String address) {
     Node known = byAddress.get(address);
     return known != null ? known : byAddress.computeIfAbsent(address, this::add);
   }
 
   private Node add(String address) {
-    var node = new Node(this, address, config, loops.get());
+    var node = new Node(this, address, 0, config, loops.get());
     all.add(node);
     return node;
   }

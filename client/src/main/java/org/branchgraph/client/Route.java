@@ -45,6 +45,8 @@ final class Route {
   /** The address of the node that serves the branch best, or empty. */
   private volatile String hint;
 
+  private volatile int lane;
+
   Route(int branch, String hint) {
     this.branch = branch;
     this.hint = hint.intern(); // Thousands of branches name the same few nodes.
@@ -65,12 +67,22 @@ final class Route {
     return true;
   }
 
-  void learn(Answer answer) {
+  /** The lane of the best node that serves the branch best, or 0 for any. */
+  int lane() {
+    return lane;
+  }
+
+  void learn(Answer answer, String from) {
     if (!answer.betterNode.isEmpty()) {
       hint = answer.betterNode;
+      lane = 0;
+    } else if (answer.betterLane != 0) {
+      hint = from;
+      lane = answer.betterLane;
     }
     if (!answer.stretches.isEmpty()) {
       leaders = new Leaders(answer.stretches);
+      lane = 0;
     }
   }
 

@@ -20,7 +20,7 @@ class RouteTest {
         List.of(
             Stretch.newBuilder().setNode("low").build(),
             Stretch.newBuilder().setFrom(1 << 31).setNode("high").build());
-    route.learn(answer);
+    route.learn(answer, "home");
     for (int i = 0; i < 100; i++) {
       String id = "é" + i;
       assertThat(route.nodeFor(id)).isEqualTo(IdHash.of(id.getBytes(UTF_8)) < 0 ? "high" : "low");

@@ -225,10 +225,6 @@ class GrpcServerTest {
   }
 
   private final class Echo implements Frontend {
-    @Override
-    public boolean leads() {
-      return false;
-    }
 
     @Override
     public Lane lane() {

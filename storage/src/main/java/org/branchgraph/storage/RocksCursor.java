@@ -15,6 +15,7 @@ final class RocksCursor implements Cursor {
   private final byte[] end;
   private final Runnable release;
   private byte @Nullable [] key;
+  private boolean open = true;
 
   RocksCursor(RocksIterator iterator, KeyRange range, Runnable release) {
     this.iterator = iterator;
@@ -48,7 +49,7 @@ final class RocksCursor implements Cursor {
 
   @Override
   public void seek(byte[] target) {
-    Invariants.check(iterator.isOwningHandle(), "a cursor moves while it is open");
+    Invariants.check(open, "a cursor moves while it is open");
     if (Arrays.compareUnsigned(target, end) >= 0) {
       key = null;
       return;
@@ -75,7 +76,9 @@ final class RocksCursor implements Cursor {
   @Override
   public void close() {
     key = null;
-    iterator.close();
-    release.run();
+    if (open) {
+      open = false;
+      release.run();
+    }
   }
 }

@@ -23,6 +23,7 @@ import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
@@ -35,6 +36,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final RocksDB db;
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
   private final WriteBuffer buffer;
+  private final IdleIterators positionIterators;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions onePosition = new ReadOptions().setPrefixSameAsStart(true);
 
@@ -44,6 +46,7 @@ public final class RocksStore implements Store, AutoCloseable {
     for (int i = 0; i < handles.size(); i++) {
       families.put(Tuning.COLUMNS.get(i), handles.get(i));
     }
+    positionIterators = new IdleIterators(() -> db.newIterator(family(Column.GRAPH), onePosition));
     BatchEncoder encoder = new BatchEncoder(column -> family(column).getID());
     buffer = new WriteBuffer(encoder, tuning.arenaBytes(), this::writeEncoded);
   }
@@ -94,26 +97,37 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   private Cursor scanStored(KeyRange range) {
-    ColumnFamilyHandle family = family(range.column());
     if (Tuning.liesInOnePosition(range)) {
-      return new RocksCursor(db.newIterator(family, onePosition), range, () -> {});
+      return positionIterators.scan(range);
     }
     return scan(range, new ReadOptions());
   }
 
   @Override
   public Cursor scanOnce(KeyRange range) {
-    return buffer.scan(range, () -> scan(range, new ReadOptions().setFillCache(false)));
+    return buffer.scan(range, () -> scanSettled(range));
+  }
+
+  @Override
+  public Cursor scanSettled(KeyRange range) {
+    return scan(range, new ReadOptions().setFillCache(false));
+  }
+
+  @Override
+  public void settle() {
+    buffer.drain();
   }
 
   private Cursor scan(KeyRange range, ReadOptions options) {
     // The bound keeps RocksDB from wading through deleted keys beyond the range.
     Slice bound = new Slice(range.to());
     options.setTotalOrderSeek(true).setIterateUpperBound(bound);
+    RocksIterator iterator = db.newIterator(family(range.column()), options);
     return new RocksCursor(
-        db.newIterator(family(range.column()), options),
+        iterator,
         range,
         () -> {
+          iterator.close();
           options.close();
           bound.close();
         });
@@ -127,6 +141,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private void writeEncoded(byte[] batch) {
     try (WriteBatch encoded = new WriteBatch(batch)) {
       db.write(unlogged, encoded);
+      positionIterators.discard();
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
@@ -202,6 +217,7 @@ public final class RocksStore implements Store, AutoCloseable {
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
       db.compactRange(family(column), from, to, options);
+      positionIterators.discard();
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
@@ -237,6 +253,7 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void close() {
     buffer.close();
+    positionIterators.discard();
     db.close();
     unlogged.close();
     onePosition.close();

@@ -70,9 +70,11 @@ public final class Charter {
     long to = Keys.firstPosition(toLayer);
     long width = (to - from) / count / grain * grain;
     Spread spread = Spread.of(nodes, rules.getReplicas());
-    int stride = Math.max(count, nodes.size());
+    // A node that leads several gets consecutive ids, and so leads them on different lanes.
     int[] leaders =
-        IntStream.range(0, count).map(i -> (shards + i * stride / count) % nodes.size()).toArray();
+        IntStream.range(0, count)
+            .map(i -> (shards + i * nodes.size() / count) % nodes.size())
+            .toArray();
     Arrays.stream(leaders).forEach(leader -> replicas[leader]++);
     for (int i = 0; i < count; i++) {
       List<Member> members = place(leaders[i], rules.getReplicas(), spread);

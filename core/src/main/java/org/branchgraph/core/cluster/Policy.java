@@ -11,6 +11,8 @@ public final class Policy {
   private static final Duration RETENTION_MAX = Duration.ofDays(3650);
   private static final int FIRST_SHARDS_MAX = Stamps.ISSUERS / 4;
 
+  private static final int FORK_SHARDS_PER_NODE_MAX = 4;
+
   private Policy() {}
 
   public static Rules.Builder defaults() {
@@ -21,6 +23,12 @@ public final class Policy {
         .setSplitLoad(2000)
         .setAbsentAfterMillis(60_000)
         .setBalance(true);
+  }
+
+  /** One for each lane that serves clients, up to a few, so that they share the forks' work. */
+  public static int forkShards(int founders, int lanes) {
+    return Math.min(
+        founders * Math.clamp(lanes - 1L, 1, FORK_SHARDS_PER_NODE_MAX), FIRST_SHARDS_MAX);
   }
 
   static void check(Rules rules, int founders) {

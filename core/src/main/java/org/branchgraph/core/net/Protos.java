@@ -1,8 +1,10 @@
 package org.branchgraph.core.net;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
 
 /** Parses messages that a node of this cluster wrote. */
@@ -13,12 +15,20 @@ public final class Protos {
     return parse(parser, bytes, 0);
   }
 
-  public static <M> M parse(Parser<M> parser, byte[] bytes, int offset) {
+  /** The message's byte fields are views of the array, which must not change. */
+  public static <M> M parseShared(Parser<M> parser, byte[] bytes, int offset) {
+    CodedInputStream input =
+        UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset).newCodedInput();
+    input.enableAliasing(true);
     try {
-      return parser.parseFrom(bytes, offset, bytes.length - offset);
+      return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public static <M> M parse(Parser<M> parser, byte[] bytes, int offset) {
+    return parse(parser, UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset));
   }
 
   public static <M> M parse(Parser<M> parser, ByteString bytes) {

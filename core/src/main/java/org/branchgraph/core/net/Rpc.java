@@ -67,6 +67,12 @@ public final class Rpc {
     return lane;
   }
 
+  /** The number of the lane of this node that serves the slot, or 0 if that is this one. */
+  public int otherLaneFor(int slot) {
+    Rpc target = localEndpoints.apply(slot);
+    return equals(target) ? 0 : target.laneIndex;
+  }
+
   public String self() {
     return network.self();
   }
@@ -80,24 +86,35 @@ public final class Rpc {
   /** Sends the request once. Fails with {@code NO_REPLY} if no answer comes by the deadline. */
   public <Q extends MessageLite, R extends MessageLite> Promise<R> call(
       String node, int slot, Method<Q, R> method, Q request, Deadline deadline) {
-    Promise<R> result = new Promise<>();
-    long id = ++lastCall;
-    calls.put(id, new Call<>(node, method, deadline.nanos(), result));
+    if (!node.equals(self())) {
+      Call<R> call = register(node, method, deadline);
+      network.send(
+          node, new Frame(Frame.REQUEST, laneIndex, lastCall, method.id(), slot).with(request));
+      return call.result();
+    }
+    Rpc target = localEndpoints.apply(slot);
+    Supplier<R> handling = () -> target.handle(method, slot, request);
+    Promise<R> handled = equals(target) ? lane.spawn(handling) : lane.on(target.lane, handling);
+    if (handled.isDone()) {
+      return handled;
+    }
+    Promise<R> result = register(node, method, deadline).result();
+    long id = lastCall;
+    handled.onDone(
+        done -> {
+          calls.remove(id);
+          result.follow(done);
+        });
+    return result;
+  }
+
+  private <R extends MessageLite> Call<R> register(
+      String node, Method<?, R> method, Deadline deadline) {
+    Call<R> call = new Call<>(node, method, deadline.nanos(), new Promise<>());
+    calls.put(++lastCall, call);
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadline.nanos());
     checkExpirySoon();
-    if (node.equals(self())) {
-      Rpc target = localEndpoints.apply(slot);
-      Supplier<R> handling = () -> target.handle(method, slot, request);
-      (equals(target) ? lane.spawn(handling) : lane.on(target.lane, handling))
-          .onDone(
-              done -> {
-                calls.remove(id);
-                result.follow(done);
-              });
-    } else {
-      network.send(node, new Frame(Frame.REQUEST, laneIndex, id, method.id(), slot).with(request));
-    }
-    return result;
+    return call;
   }
 
   @SuppressWarnings("unchecked") // The service was registered under this very method.

@@ -20,7 +20,6 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.Session;
 
@@ -32,7 +31,7 @@ final class Entrance implements Frontend {
   private final Gateway gateway;
   private final Api api;
   private final Membership membership;
-  private final Replicas replicas;
+
   private final Authenticator authenticator;
   private final Set<Visit> visits = new LinkedHashSet<>();
 
@@ -59,17 +58,11 @@ final class Entrance implements Frontend {
     }
   }
 
-  Entrance(Gateway gateway, Api api, Membership membership, Replicas replicas) {
-    this.replicas = replicas;
+  Entrance(Gateway gateway, Api api, Membership membership) {
     this.gateway = gateway;
     this.api = api;
     this.membership = membership;
     authenticator = new Authenticator(gateway.lane(), gateway.catalog());
-  }
-
-  @Override
-  public boolean leads() {
-    return replicas.leadsAny();
   }
 
   @Override

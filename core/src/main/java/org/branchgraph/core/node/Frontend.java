@@ -18,9 +18,6 @@ import org.branchgraph.core.runtime.Lane;
 public interface Frontend {
   Lane lane();
 
-  /** Whether the lane also leads a shard, which is much work. Any thread may ask. */
-  boolean leads();
-
   /** The unary calls. They are the same on every lane, and known before the node starts. */
   Collection<MethodDescriptor<?, ?>> methods();
 

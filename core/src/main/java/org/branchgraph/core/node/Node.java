@@ -75,7 +75,7 @@ public final class Node {
       services.registerOnControlLane();
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
-      Entrance entrance = new Entrance(gateway, api, membership, services.replicas());
+      Entrance entrance = new Entrance(gateway, api, membership);
       catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }

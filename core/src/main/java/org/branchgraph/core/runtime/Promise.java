@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public final class Promise<T> {
   private @Nullable T value;
   private @Nullable Failure failure;
+
+  /** Nearly all promises have only the one. */
+  private @Nullable Consumer<Promise<T>> firstListener;
+
   private @Nullable List<Consumer<Promise<T>>> listeners;
 
   public static <T> Promise<T> of(T value) {
@@ -65,6 +69,9 @@ public final class Promise<T> {
     if (isDone()) {
       listener.accept(this);
       return;
+    } else if (firstListener == null) {
+      firstListener = listener;
+      return;
     }
     if (listeners == null) {
       listeners = new ArrayList<>(2);
@@ -111,8 +118,13 @@ public final class Promise<T> {
   }
 
   private void notifyListeners() {
+    Consumer<Promise<T>> first = firstListener;
     List<Consumer<Promise<T>>> waiting = listeners;
+    firstListener = null;
     listeners = null;
+    if (first != null) {
+      first.accept(this);
+    }
     if (waiting != null) {
       for (Consumer<Promise<T>> listener : waiting) {
         listener.accept(this);

@@ -6,41 +6,51 @@ import org.branchgraph.core.runtime.Lane;
  * When one lane's leaders propose their next log entries. A quiet lane proposes at once. A busy one
  * does so on a beat, which makes entries larger and lets all of a node's shards share their syncs
  * and packets.
+ *
+ * <p>The beat follows how many commands are under way, not their rate: a few clients that each wait
+ * for their answer gain nothing from a longer beat, however fast they go.
  */
 final class Linger {
   private static final long MILLI = 1_000_000;
   private static final long WINDOW_NANOS = 100 * MILLI;
 
-  /** Each so many commands a second add a millisecond to the beat. */
-  private static final int RATE_PER_MILLI = 3000;
-
-  /** A strong transaction waits for two beats, and for more if it is retried. */
-  private static final int BEAT_MILLIS_MAX = 4;
+  /** From so many commands under way on average, the beat is 1, 2 and 4 ms. */
+  private static final int[] THRESHOLDS = {
+    Integer.getInteger("l1", 5), Integer.getInteger("l2", 20), Integer.getInteger("l4", 45)
+  };
 
   private final Lane lane;
   private long windowBeganNanos;
-  private long commands;
-  private long beatMillis = 1;
+  private long waitedNanos;
+  private long beatMillis;
 
   Linger(Lane lane) {
     this.lane = lane;
     windowBeganNanos = lane.nanos();
   }
 
-  void noteApplied(int count) {
-    commands += count;
+  /** Notes the time that an entry's commands took from their arrival until now, in sum. */
+  void noteApplied(long nanos) {
+    waitedNanos += nanos;
     long elapsed = lane.nanos() - windowBeganNanos;
     if (elapsed >= WINDOW_NANOS) {
-      long rate = commands * 1000 * MILLI / elapsed;
-      // A power of two, so that lanes with different beats still meet.
-      beatMillis = Long.highestOneBit(Math.clamp(rate / RATE_PER_MILLI, 1, BEAT_MILLIS_MAX));
+      long underWay = waitedNanos / elapsed;
+      beatMillis = 0;
+      for (int i = 0; i < THRESHOLDS.length && underWay >= THRESHOLDS[i]; i++) {
+        // A power of two, so that lanes with different beats still meet.
+        beatMillis = 1L << i;
+      }
       windowBeganNanos += elapsed;
-      commands = 0;
+      waitedNanos = 0;
     }
   }
 
-  /** The delay to schedule with for the next beat, or 0 to go ahead. */
-  long millis() {
-    return Math.floorMod(-Math.ceilDiv(lane.nanos(), MILLI), beatMillis);
+  /** Runs the task on the next beat. */
+  void onBeat(Runnable task) {
+    if (beatMillis == 0) {
+      lane.execute(task);
+    } else {
+      lane.onMultipleOf(beatMillis, task);
+    }
   }
 }

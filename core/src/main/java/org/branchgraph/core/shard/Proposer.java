@@ -31,7 +31,8 @@ final class Proposer {
   private static final int WAITING_COMMANDS_MAX = 20_000;
   private static final int WAITING_BYTES_MAX = 64 << 20;
 
-  private record Proposal(Entry entry, Promise<Done> applied) {}
+  /** Its commands are taken to have arrived evenly, around one moment. */
+  private record Proposal(Entry entry, Promise<Done> applied, long arrivedNanos) {}
 
   private final Lane lane;
   private final Clock wall;
@@ -45,6 +46,7 @@ final class Proposer {
   private Promise<Done> openApplied = new Promise<>();
   private long openBytes;
   private boolean entryWanted;
+  private long wantedNanos;
   private boolean flushDue;
   private long lastEntryNanos;
   private boolean ended;
@@ -113,8 +115,11 @@ final class Proposer {
 
   /** Ends once an entry proposed after this call is applied, which proves that this still leads. */
   Promise<Done> nextEntry() {
-    entryWanted = true;
-    flushSoon();
+    if (!entryWanted) {
+      entryWanted = true;
+      wantedNanos = lane.nanos();
+      flushSoon();
+    }
     return openApplied;
   }
 
@@ -124,13 +129,15 @@ final class Proposer {
   }
 
   void oldestApplied() {
-    inFlight.remove().applied().complete(Done.DONE);
+    Proposal oldest = inFlight.remove();
+    linger.noteApplied(oldest.entry().getCommandsCount() * (lane.nanos() - oldest.arrivedNanos()));
+    oldest.applied().complete(Done.DONE);
     flushSoon();
   }
 
   void end() {
     ended = true;
-    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied));
+    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied, 0));
     for (Proposal lost : inFlight) {
       lost.applied().fail(NO_REPLY.because("shard " + issuer + " lost its leader"));
     }
@@ -146,11 +153,9 @@ final class Proposer {
       return;
     }
     if (millisSinceEntry() >= BUSY_MILLIS) {
-      entryWanted = true;
-      flushSoon();
+      nextEntry();
     }
-    long intoPeriod = Math.floorMod(lane.nanos() / 1_000_000, IDLE_ENTRY_MILLIS);
-    lane.schedule(IDLE_ENTRY_MILLIS - intoPeriod, this::keepAlive);
+    lane.onMultipleOf(IDLE_ENTRY_MILLIS, this::keepAlive);
   }
 
   private void flushSoon() {
@@ -158,12 +163,7 @@ final class Proposer {
       return;
     }
     flushDue = true;
-    long pause = linger.millis();
-    if (pause > 0) {
-      lane.schedule(pause, this::flush);
-    } else {
-      lane.execute(this::flush);
-    }
+    linger.onBeat(this::flush);
   }
 
   private void flush() {
@@ -174,13 +174,14 @@ final class Proposer {
     long closed = issue(0);
     ceiling = Math.max(ceiling, Math.max(wall.now() + CEILING_LEAD, closed + CEILING_LEAD_MIN));
     Entry entry = open.setClosed(closed).setCeiling(ceiling).build();
-    inFlight.add(new Proposal(entry, openApplied));
+    lastEntryNanos = lane.nanos();
+    inFlight.add(
+        new Proposal(entry, openApplied, wantedNanos + (lastEntryNanos - wantedNanos) / 2));
     open = Entry.newBuilder();
     openApplied = new Promise<>();
     openBytes = 0;
     entryWanted = false;
     flushDue = false;
-    lastEntryNanos = lane.nanos();
     log.propose(term, entry.toByteArray());
   }
 }

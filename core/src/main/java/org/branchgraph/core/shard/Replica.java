@@ -214,11 +214,12 @@ public final class Replica implements StateMachine {
   @Override
   public void apply(long index, byte[] bytes) {
     Leader leading = leader;
-    Entry entry = leading == null ? Protos.parse(Entry.parser(), bytes) : leading.proposer.oldest();
+    Entry entry =
+        leading == null ? Protos.parseShared(Entry.parser(), bytes, 0) : leading.proposer.oldest();
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
-    linger.noteApplied(entry.getCommandsCount());
+
     if (leading != null) {
       leading.heads.written(batch);
       leading.proposer.oldestApplied();

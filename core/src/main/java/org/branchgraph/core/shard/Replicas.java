@@ -22,8 +22,6 @@ public final class Replicas {
     void born(Shard child);
   }
 
-  private static final long CENSUS_MILLIS = 250;
-
   private final Rpc rpc;
   private final Store store;
   private final Clock clock;
@@ -31,8 +29,6 @@ public final class Replicas {
   private final Linger linger;
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
-
-  private volatile boolean leadsAny;
 
   public Replicas(
       Rpc rpc, Store store, Clock clock, Router router, long cacheBytes, Listener listener) {
@@ -45,12 +41,6 @@ public final class Replicas {
     serve();
     Recovery recovery = new Recovery(rpc.lane(), new Outcomes(router));
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
-    rpc.lane().every(CENSUS_MILLIS, () -> leadsAny = leaders() > 0);
-  }
-
-  /** Whether any of them led a moment ago. Any thread may ask. */
-  public boolean leadsAny() {
-    return leadsAny;
   }
 
   private long leaders() {

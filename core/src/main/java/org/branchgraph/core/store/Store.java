@@ -19,6 +19,17 @@ public interface Store {
     return scan(range);
   }
 
+  /**
+   * As {@link #scanOnce}, but it may lack the batches since the last {@link #settle}. That spares a
+   * busy store much work when a job opens many cursors.
+   */
+  default Cursor scanSettled(KeyRange range) {
+    return scanOnce(range);
+  }
+
+  /** Slow. */
+  default void settle() {}
+
   /** Hands over the values of a range, in order. The visitor must not wait. */
   default void forEachValue(KeyRange range, Consumer<byte[]> visitor) {
     try (Cursor cursor = scan(range)) {

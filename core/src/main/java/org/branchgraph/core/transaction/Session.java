@@ -119,9 +119,10 @@ public final class Session {
     if (request.getBegin().getStretches()) {
       reply.addAllStretches(stretches(request.getBegin().getBranch()));
     }
-    return request.hasBegin()
-        ? reply.setBetterNode(betterNode(request.getBegin().getBranch()))
-        : reply;
+    if (request.hasBegin()) {
+      recommend(request.getBegin().getBranch(), reply);
+    }
+    return reply;
   }
 
   private ClientTransaction transactionOf(Request request) {
@@ -156,15 +157,17 @@ public final class Session {
     return Committed.newBuilder().setStamp(stamp).build();
   }
 
-  /** A branch on one shard is served fastest by the node that leads it. */
-  private String betterNode(int branch) {
+  /** A branch on one shard is served fastest by the lane that leads it. */
+  private void recommend(int branch, Reply.Builder reply) {
     CatalogView map = gateway.catalog().view();
-    List<Shard> shards = map.shardsOf(branch);
-    String leader =
-        shards.size() == 1 ? gateway.router().lastLeaderOf(shards.getFirst().getId()) : null;
-    String address =
-        leader == null || leader.equals(gateway.rpc().self()) ? null : map.clientAddress(leader);
-    return address == null ? "" : address;
+    Shard shard = map.shardAt(Keys.firstPosition(branch));
+    boolean whole = shard.getTo() >= Keys.firstPosition(branch + 1);
+    String leader = whole ? gateway.router().lastLeaderOf(shard.getId()) : null;
+    if (gateway.rpc().self().equals(leader)) {
+      reply.setBetterLane(gateway.rpc().otherLaneFor(shard.getId()));
+    } else if (leader != null) {
+      reply.setBetterNode(requireNonNullElse(map.clientAddress(leader), ""));
+    }
   }
 
   /**
@@ -205,13 +208,17 @@ public final class Session {
   void greet() {
     if (!flushDue) {
       flushDue = true;
-      // A busy client gains more from fewer packets than it loses by the wait.
-      lane.schedule(
-          inFlight >= BUSY_REQUESTS ? 1 : 0,
+      Runnable send =
           () -> {
             flushDue = false;
             flush();
-          });
+          };
+      if (inFlight >= BUSY_REQUESTS) {
+        // A busy client gains more from fewer packets than it loses by the wait.
+        lane.onMultipleOf(1, send);
+      } else {
+        lane.execute(send);
+      }
     }
   }
 

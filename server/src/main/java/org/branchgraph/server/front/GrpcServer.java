@@ -2,8 +2,11 @@ package org.branchgraph.server.front;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
@@ -40,6 +43,8 @@ public final class GrpcServer implements AutoCloseable {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
   private static final int UNARY_CALLS_MAX = 4096;
+  private static final Metadata.Key<String> LANE =
+      Metadata.Key.of("branchgraph-lane", Metadata.ASCII_STRING_MARSHALLER);
   private static final int CORES_PER_THREAD = 3;
 
   private final List<Frontend> frontends;
@@ -128,7 +133,8 @@ public final class GrpcServer implements AutoCloseable {
     methods.add(
         ServerMethodDefinition.create(
             TransactionsGrpc.getSessionMethod(),
-            (call, headers) -> new SessionCall(call, headers, forSession(), metrics).start()));
+            (call, headers) ->
+                new SessionCall(call, headers, forSession(headers), metrics).start()));
     frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
 
     Map<String, ServerServiceDefinition.Builder> byService = new LinkedHashMap<>();
@@ -147,10 +153,12 @@ public final class GrpcServer implements AutoCloseable {
                 .start());
   }
 
-  /** Spares the lanes that lead shards, as long as they are few: they would fill up first. */
-  private Frontend forSession() {
-    List<Frontend> free = frontends.stream().filter(each -> !each.leads()).toList();
-    return next(3 * free.size() >= 2 * frontends.size() ? free : frontends, sessions);
+  /** The lane that the client asks for, counted from 1, or else the next in turn. */
+  private Frontend forSession(Metadata headers) {
+    Integer lane = Ints.tryParse(Strings.nullToEmpty(headers.get(LANE)));
+    return lane == null
+        ? next(frontends, sessions)
+        : frontends.get(Math.floorMod(lane - 1, frontends.size()));
   }
 
   private static Frontend next(List<Frontend> choices, AtomicInteger turn) {

@@ -76,6 +76,12 @@ final class ThreadLane implements Lane {
   }
 
   @Override
+  public void onMultipleOf(long millis, Runnable task) {
+    long now = nanos();
+    timers.add(now, Math.floorMod(-Math.ceilDiv(now, Timers.TICK_NANOS), millis), task);
+  }
+
+  @Override
   public long nanos() {
     return System.nanoTime();
   }

@@ -13,7 +13,7 @@ import java.util.Queue;
  * stays small when every request sets a timeout.
  */
 final class Timers {
-  private static final long TICK_NANOS = 1_000_000;
+  static final long TICK_NANOS = 1_000_000;
   private static final long LONGEST_WAIT_TICKS = 3_600_000;
 
   private final LongPriorityQueue ticks = new LongHeapPriorityQueue();

@@ -43,7 +43,7 @@ public final class ScanService {
     return pace.run(
         gateway.lane(),
         () -> {
-          try (Walk walk = new Walk(store.scanOnce(Walk.range(from, end)))) {
+          try (Walk walk = new Walk(store.scanSettled(Walk.range(from, end)))) {
             return new ShardScan(walk, branches, request).page(end);
           }
         });
@@ -53,7 +53,14 @@ public final class ScanService {
   private Lineage lineage(long pass) {
     if (lineage == null || lineageFor != pass) {
       CatalogView catalog = gateway.catalog().view();
-      lineage = gateway.lane().offload(() -> Lineage.of(catalog));
+      lineage =
+          gateway
+              .lane()
+              .offload(
+                  () -> {
+                    store.settle();
+                    return Lineage.of(catalog);
+                  });
       lineageFor = pass;
     }
     return lineage.await();

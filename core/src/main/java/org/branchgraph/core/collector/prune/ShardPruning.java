@@ -20,6 +20,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Changes;
@@ -88,6 +89,14 @@ final class ShardPruning {
       log(Upkeep.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
       return;
     }
+    gateway
+        .lane()
+        .offload(
+            () -> {
+              store.settle();
+              return Done.DONE;
+            })
+        .await();
     boolean scanDue =
         before.getScanDue()
             || before.getPruned() < shard.getBornAt()
@@ -161,7 +170,7 @@ final class ShardPruning {
   private Stop glean(Gleaning gleaning, long[] starts, long width, Stop from) {
     boolean resumed = from.key().length > 0;
     byte[] first = resumed ? from.key() : Longs.toByteArray(starts[from.start()]);
-    try (Walk walk = new Walk(store.scanOnce(Walk.range(first, shard.getTo())))) {
+    try (Walk walk = new Walk(store.scanSettled(Walk.range(first, shard.getTo())))) {
       if (resumed) {
         gleaning.resume(walk);
       }
