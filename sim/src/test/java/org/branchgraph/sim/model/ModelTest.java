@@ -26,6 +26,7 @@ import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph.Arc;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -57,19 +58,38 @@ class ModelTest {
    * A branch, and what it held at each stamp at which that changed, and what it has inherited and
    * never changed.
    */
-  private record Line(SimBranch branch, NavigableMap<Long, Graph> states, Set<String> untouched) {
+  private record Line(
+      SimBranch branch,
+      NavigableMap<Long, Graph> states,
+      Set<String> unchanged,
+      Set<Arc> changedLinks) {
     Line(SimBranch branch, long stamp, Graph graph) {
-      this(branch, new TreeMap<>(Map.of(stamp, graph)), new HashSet<>(graph.entities().keySet()));
+      this(
+          branch,
+          new TreeMap<>(Map.of(stamp, graph)),
+          new HashSet<>(graph.entities().keySet()),
+          new HashSet<>());
     }
 
     void commit(long stamp, Graph graph) {
       Graph before = latest();
-      untouched.removeIf(
+      unchanged.removeIf(
           id -> !Objects.equals(before.entities().get(id), graph.entities().get(id)));
       Sets.symmetricDifference(before.links().entrySet(), graph.links().entrySet())
-          .forEach(
-              link -> untouched.removeAll(List.of(link.getKey().source(), link.getKey().target())));
+          .forEach(link -> changedLinks.add(link.getKey()));
       states.put(stamp, graph);
+    }
+
+    /** A link that came and went again leaves no record in the fork once that is pruned. */
+    Set<String> untouched() {
+      Set<String> untouched = new HashSet<>(unchanged);
+      for (Arc link : changedLinks) {
+        if (states.firstEntry().getValue().links().containsKey(link)
+            || latest().links().containsKey(link)) {
+          untouched.removeAll(List.of(link.source(), link.target()));
+        }
+      }
+      return untouched;
     }
 
     Graph latest() {
@@ -164,7 +184,7 @@ class ModelTest {
       assertThat(left.getLast()).isEqualTo(graph);
       Edits model = graph::apply;
       ids.forEach(id -> model.add(id, Map.of("age", 1)));
-      line.untouched().clear();
+      line.unchanged().clear();
       line.states().clear();
       line.states().put(stamp, graph);
     }
