@@ -14,14 +14,19 @@ final class Attempts {
   private static final long RESERVE = MILLISECONDS.toNanos(150);
 
   private final Nodes nodes;
+
+  /** The one pool that connects to lanes: a second connection to a lane would halve its batches. */
+  private final Nodes lanes;
+
   private final long deadline;
   private @Nullable Node failedNode;
   private long startedAt = System.nanoTime();
   private int failures;
   private int slowFailures;
 
-  Attempts(Nodes nodes, long deadline) {
+  Attempts(Nodes nodes, Nodes lanes, long deadline) {
     this.nodes = nodes;
+    this.lanes = lanes;
     this.deadline = deadline;
   }
 
@@ -43,8 +48,12 @@ final class Attempts {
   /** With the lane of the hinted node to use, or 0 for any. */
   Node next(String hint, int lane) {
     startedAt = System.nanoTime();
-    Node onLane = lane == 0 || failedNode != null ? null : nodes.onLane(hint, lane);
-    return onLane != null && onLane.isHealthy() ? onLane : nodes.choose(hint, failedNode);
+    Node onLane = lane == 0 || failedNode != null ? null : lanes.onLane(hint, lane);
+    if (onLane == null) {
+      return nodes.choose(hint, failedNode);
+    }
+    // The node's other connections may be idle, and would take as long again to notice its fault.
+    return onLane.isHealthy() ? onLane : nodes.choose(hint, nodes.named(hint));
   }
 
   /** The deadline of an attempt that could be repeated: the first leaves time for other nodes. */

@@ -180,7 +180,7 @@ public final class Database implements AutoCloseable {
 
   private Attempts newAttempts(long nanos) {
     Nodes pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
-    return new Attempts(pool, System.nanoTime() + nanos);
+    return new Attempts(pool, pools.get(0), System.nanoTime() + nanos);
   }
 
   long nextSequence() {
