@@ -33,7 +33,6 @@ final class Session extends ClientCall.Listener<Answers> {
   private static final int CALLS_MAX = 200_000;
   private static final int BUSY_CALLS = 8;
   private static final int BACKLOG_CALLS_MIN = 1024;
-  private static final long BACKLOG = MILLISECONDS.toNanos(300);
   private static final int BATCH_BYTES = 256 << 10;
   private static final long TICK = MILLISECONDS.toNanos(50);
   private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
@@ -49,6 +48,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private final ClientCall<Requests, Answers> stream;
   private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final Backlog backlog = new Backlog(System.nanoTime());
   private final AtomicInteger calls = new AtomicInteger();
   private final Map<Long, Call> awaited = new HashMap<>();
 
@@ -56,7 +56,6 @@ final class Session extends ClientCall.Listener<Answers> {
   private volatile boolean greeted;
   private volatile boolean draining;
   private volatile boolean cutOff;
-  private volatile boolean backlogged;
   private volatile int unansweredTicks;
   private @Nullable Future<?> ticker;
   private boolean pinged = true; // The greeting is awaited like the answer to a ping.
@@ -110,7 +109,7 @@ final class Session extends ClientCall.Listener<Answers> {
 
   /** Whether calls are made faster than the node answers them, so that more would only queue. */
   boolean isBacklogged() {
-    return backlogged && calls.get() >= BACKLOG_CALLS_MIN && unansweredTicks == 0;
+    return backlog.isStanding() && calls.get() >= BACKLOG_CALLS_MIN && unansweredTicks == 0;
   }
 
   void send(Call call) {
@@ -228,7 +227,7 @@ final class Session extends ClientCall.Listener<Answers> {
       }
     }
     if (shortestWait != Long.MAX_VALUE) {
-      backlogged = shortestWait > BACKLOG;
+      backlog.answered(heardAt, shortestWait);
     }
   }
 
