@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * offset(4) bytes}. A first fragment discards what a fallen leader left unfinished.
  */
 final class Fragments {
-  static final int BYTES_MAX = 512 << 10;
+  /** A message can hold two, and should stay under half of the collector's smallest region. */
+  static final int BYTES_MAX = 240 << 10;
+
   private static final int HEADER_BYTES = 8;
 
   private volatile @Nullable ByteBuffer unfinished;
