@@ -106,9 +106,10 @@ final class Node {
         && now - shunnedUntil >= 0;
   }
 
+  /** Unary calls that overlap are the pages of a long job, each of which is much work. */
   boolean isBusy() {
     Session current = session;
-    return current != null && current.isBusy();
+    return watchers.get() > 1 || (current != null && current.isBusy());
   }
 
   /** Whether it answers at all, healthy or not. */

@@ -9,8 +9,10 @@ import org.branchgraph.api.Range;
 /** Cuts ranges at hashes, which no entity's records straddle. */
 final class Slices {
   private static final long HASHES = 1L << Integer.SIZE;
-  private static final int SLICES_MAX = 64;
-  private static final int PAGES_PER_SLICE = 2;
+  private static final int SLICES_MAX = 256;
+
+  /** Short of a page, so that few slices leave a small rest for another call. */
+  private static final double PAGES_PER_SLICE = 0.9;
 
   private Slices() {}
 
@@ -19,7 +21,8 @@ final class Slices {
     long from = hash(rest.getFrom());
     long width = (rest.getTo().isEmpty() ? HASHES : hash(rest.getTo())) - from;
     long perPage = Math.max(1, from - hash(asked.getFrom()));
-    long count = Math.min(SLICES_MAX, width / perPage / PAGES_PER_SLICE);
+    long count =
+        (long) Math.min(SLICES_MAX, Math.min(width, Math.ceil(width / PAGES_PER_SLICE / perPage)));
     List<Range> slices = new ArrayList<>();
     Range.Builder slice = rest.toBuilder();
     for (int i = 1; i < count; i++) {

@@ -30,6 +30,11 @@ public final class Changes {
    * Throws {@code UNAVAILABLE} while the shard is busy with another change.
    */
   public static boolean split(Catalog.Update update, long position) {
+    return split(update, position, update.shardAt(position).getMembers(0));
+  }
+
+  /** Has that member of the shard lead the new one. */
+  public static boolean split(Catalog.Update update, long position, Member leader) {
     Shard shard = update.shardAt(position);
     Change running = of(update, shard.getId());
     if (shard.getFrom() == position) {
@@ -39,7 +44,7 @@ public final class Changes {
       if (child == 0) {
         throw INVALID_ARGUMENT.because("a cluster has at most " + (Stamps.ISSUERS - 1) + " shards");
       }
-      beginSplit(update, shard.getId(), position, child, shard.getMembers(0));
+      beginSplit(update, shard.getId(), position, child, leader);
     }
     return true;
   }

@@ -1,12 +1,18 @@
 package org.branchgraph.core.sync;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.Comparator;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -44,9 +50,18 @@ final class Spreader {
           .lane()
           .start(
               () ->
-                  gateway
-                      .catalog()
-                      .change(deadline, update -> Changes.split(update, start + half)));
+                  gateway.catalog().change(deadline, update -> split(update, layer, start + half)));
     }
+  }
+
+  /** A leader reads back all that is written to its shard, so the members take turns to lead. */
+  private static void split(Catalog.Update update, int layer, long position) {
+    Multiset<String> leaders = HashMultiset.create();
+    update.unguarded().shardsOf(layer).forEach(shard -> leaders.add(shard.getMembers(0).getNode()));
+    Member idlest =
+        Collections.min(
+            update.shardAt(position).getMembersList(),
+            Comparator.comparingInt(member -> leaders.count(member.getNode())));
+    Changes.split(update, position, idlest);
   }
 }
