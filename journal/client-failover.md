@@ -43,3 +43,11 @@ they did so without any fault: 10 commits a second. A wait in the shard's queue 
 outlasted the gateway's patience, left a turn behind that nobody took, and queued again. Now a waiter
 is answered within 500 ms, keeps its place by asking again, and is passed over while absent. The 400
 take 1.6 to 2.6 s, and 2 to 5 s when a node freezes midway.
+
+## Failing over under load
+
+Against three stubs at 200,000 operations a second, a killed stub cost a gap of 0.4 s, but a frozen one 1.9 s and
+158,000 refusals. A third of the load had piled up for it during the second of grace. Holding and moving those
+calls caused pauses of up to 300 ms in the client, which then took its own backlog for the cluster's. Now the Java
+client sends new work elsewhere once a ping is 150 ms overdue, and still waits the full second before it gives up
+on what it has sent. The gap was then 1.0 s, with 3,300 refusals (one run each, beside other load).

@@ -30,3 +30,16 @@ commits between periods and none inside them.
 Summing every amount on 3,000 branches is 600 million reads. Each touched amount is compared with the
 acknowledged transfers instead, which is cheaper and stricter: a transfer that is lost or applied twice
 leaves the sum unchanged.
+
+## Finding the rate
+
+The first search bisected with trials of 4 s, and then only stepped down. It ended well below rates that held
+when given as fixed. A bisection takes each verdict as final, and the early ones came from nodes that were still
+compiling. The trials also shared one generation of forks, whose reads grew dearer as the search went on.
+
+Now the short trials only give an estimate, by a staircase that can return to a rate that failed. The verdict
+comes from full attempts, which may also rise. In one run beside other load, trials failed from 15,000 commits/s
+down to 1,500 and then held again up to 16,000; the attempts went on to 21,000.
+
+Keeping the best attempt that held, while trying higher ones, would save repeating it. But the sync needs that
+attempt's forks, and keeping them gives the collector twice the work in the next. So the last attempt is the result.
