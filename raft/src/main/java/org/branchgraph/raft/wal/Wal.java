@@ -5,8 +5,10 @@ import java.io.IOError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.raft.DamagedLogException;
@@ -33,10 +35,10 @@ public final class Wal implements Closeable {
   private final Segments segments;
   private final ReentrantLock lock = new ReentrantLock();
 
-  /** Callers wait with their own batch, so that a sync wakes only those that it concerns. */
-  private Condition openWritten = lock.newCondition();
+  /** The callers that wait for the open batch, and for the one being written. */
+  private List<Thread> awaitingOpen = new ArrayList<>();
 
-  private Condition closedWritten = lock.newCondition();
+  private List<Thread> awaitingClosed = new ArrayList<>();
 
   /** Spares every writing thread the JDK's own direct buffer, which would stay as large as ever. */
   private final ByteBuffer staging = ByteBuffer.allocateDirect(STAGING_BYTES);
@@ -92,19 +94,14 @@ public final class Wal implements Closeable {
 
   /** Returns once the record at the position, and every earlier one, is durable. */
   public void sync(long position) {
-    lock.lock();
-    try {
-      while (position >= durableBelow) {
-        if (failure != null) {
-          throw new IOError(failure);
-        } else if (idle == null) {
-          (position >= openPosition ? openWritten : closedWritten).awaitUninterruptibly();
-        } else {
-          writeOpenBatch(idle);
-        }
+    while (position >= durableBelow) {
+      List<Thread> concerned = writeOrQueue(position);
+      if (concerned == null) {
+        LockSupport.park(this);
+      } else {
+        // A condition would wake them one after another, each to take the lock for nothing.
+        concerned.forEach(LockSupport::unpark);
       }
-    } finally {
-      lock.unlock();
     }
   }
 
@@ -167,16 +164,36 @@ public final class Wal implements Closeable {
     return (long) segment << Integer.SIZE | offset;
   }
 
-  /** Called with the lock, which it gives up while the disk works. */
-  private void writeOpenBatch(WriteBatch next) {
+  /** Returns the threads to wake, or null if the caller is to wait until it is woken. */
+  private @Nullable List<Thread> writeOrQueue(long position) {
+    lock.lock();
+    try {
+      if (position < durableBelow) {
+        return List.of();
+      } else if (failure != null) {
+        throw new IOError(failure);
+      } else if (idle != null) {
+        return writeOpenBatch(idle);
+      }
+      (position >= openPosition ? awaitingOpen : awaitingClosed).add(Thread.currentThread());
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Called with the lock, which it gives up while the disk works. Returns the next batch's writer,
+   * if any caller waits for that, and then those who waited for this one.
+   */
+  private List<Thread> writeOpenBatch(WriteBatch next) {
     WriteBatch batch = open;
     long start = openPosition;
     long end = start + batch.size();
     open = next;
     idle = null;
-    Condition written = openWritten;
-    openWritten = closedWritten;
-    closedWritten = written;
+    awaitingClosed = awaitingOpen;
+    awaitingOpen = new ArrayList<>();
     openPosition =
         (int) end < FULL_BYTES ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
     IOException failed = null;
@@ -195,12 +212,12 @@ public final class Wal implements Closeable {
     }
     batch.clear();
     idle = batch;
-    written.signalAll();
-    if (failed == null) {
-      openWritten.signal();
-    } else {
-      openWritten.signalAll();
+    if (failed != null) {
+      awaitingClosed.addAll(awaitingOpen);
+    } else if (!awaitingOpen.isEmpty()) {
+      awaitingClosed.addFirst(awaitingOpen.getFirst());
     }
+    return awaitingClosed;
   }
 
   private void write(WriteBatch batch, long start) throws IOException {
