@@ -15,7 +15,6 @@ import org.branchgraph.client.Database;
 final class Measurement {
   private static final int WARMUP_CLIENTS = 1024;
   private static final double TRIAL_SECONDS_MAX = 3;
-  private static final double CLEARING_SECONDS_MAX = 25;
   private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int QUIET_FORKS = 20;
 
@@ -202,11 +201,6 @@ final class Measurement {
   private void discard(Scenarios scenarios) {
     if (team.isFirst()) {
       scenarios.deleteForks(database);
-    }
-    if (workload.gc()) {
-      // Freeing a whole generation rewrites much of the store, and is no part of the workload.
-      double seconds = Math.min(CLEARING_SECONDS_MAX, workload.seconds() / 2);
-      Tasks.sleepUntil(System.nanoTime() + (long) (seconds * 1e9));
     }
   }
 

@@ -28,8 +28,12 @@ public final class Burials {
   private static final Table<Milestone> ERASED = new Table<>("erased", Milestone.parser());
 
   private static final long MOURNING = 5 * 60 * Stamps.SECOND;
-  private static final int PER_UPDATE = 256;
-  private static final int AT_ONCE = 32;
+  private static final int PER_UPDATE = 128;
+  private static final int AT_ONCE = 16;
+
+  /** Every read of a store looks at the ranges that were cleared in the last moments. */
+  private static final long REST_MILLIS = 400;
+
   private static final long CALL_MILLIS = 10_000;
 
   private final Gateway gateway;
@@ -109,6 +113,9 @@ public final class Burials {
                   }
                 }
               });
+      if (some.size() == PER_UPDATE) {
+        gateway.lane().sleep(REST_MILLIS);
+      }
     }
   }
 
