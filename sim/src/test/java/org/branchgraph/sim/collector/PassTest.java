@@ -133,6 +133,27 @@ class PassTest {
   }
 
   @Test
+  void forkOfManyPagesAmongSmallOnesIsScannedOnce() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          List<String> names = IntStream.range(0, 60).mapToObj(i -> "s" + i).toList();
+          List<SimBranch> forks = scene.main.forkMany(names, 0);
+          forks.forEach(fork -> draw(fork, "root>kept", "lost"));
+          for (int i = 0; i < 15; i++) {
+            draw(forks.getFirst(), "root>" + chain("river" + i + "-", 1000));
+          }
+          scene.age();
+          Pass pass = scene.pass(true);
+          assertThat(pass.getLinks()).isEqualTo(15_000 + 60);
+          assertThat(pass.getGarbageList()).extracting(GarbageEntity::getId).isSubsetOf("lost");
+          scene.collect();
+          forks.forEach(fork -> assertThat(entities(fork)).contains("kept").doesNotContain("lost"));
+        });
+  }
+
+  @Test
   void severalWorkersShareAGraphThatOneCannotHold() {
     SimSpec small = SimSpec.of(5).withRetention(Scene.RETENTION_MILLIS);
     Scene.play(

@@ -17,6 +17,9 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.sim.SimNode;
@@ -44,6 +47,36 @@ class PruneTest {
           assertThat(scene.stored(Column.CONTENT, key -> true)).isEqualTo(3);
           assertThat(scene.main.read(tx -> present(tx, "a")).getContent().toStringUtf8())
               .isEqualTo("content 39");
+        });
+  }
+
+  @Test
+  void denseChangesInManyForksArePrunedAndTheirOldTombstonesStay() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          List<String> ids = IntStream.range(0, 100).mapToObj(i -> "e" + i).toList();
+          draw(scene.main, "root>" + String.join(">", ids), "root>e1");
+          List<String> names = IntStream.range(0, 90).mapToObj(i -> "s" + i).toList();
+          List<SimBranch> forks = scene.main.forkMany(names, 0);
+          forks.forEach(fork -> cut(fork, "e0", "e1"));
+          scene.age();
+          for (long value = 0; value < 3; value++) {
+            Map<String, Object> props = Map.of("n", value);
+            forks.stream()
+                .map(
+                    fork ->
+                        scene.world.start(
+                            () -> fork.write(tx -> ids.forEach(id -> tx.set(id, props)))))
+                .toList()
+                .forEach(Promise::await);
+          }
+          scene.awaitStored("props", 90 * 100, key -> Keys.storedPart(key) == Part.PROP);
+          for (SimBranch fork : forks) {
+            assertThat(fork.<Long>read(tx -> tx.number("e7", "n"))).isEqualTo(2);
+            assertThat(fork.<Integer>read(tx -> tx.linksFrom("e0").size())).isZero();
+          }
         });
   }
 
