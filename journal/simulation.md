@@ -67,6 +67,7 @@ model that had written none of them.
 | acdf615 | The merge test's faults end after 20 s | Sound: they left no majority, and the checks of safety are unchanged. |
 | 7228761 | A set from a passed base is applied, not refused | Sound: the mirror must then equal its source, and a skipped base is still refused. |
 | 6f9327f | A read of the past may expire once it is older than retention; stores are flushed after the set-up | Sound: neither is promised otherwise. |
+| 5d02487 | A link that came and went in a fork does not count as a change | Sound: once pruned it leaves the fork no record, so its ends are only inherited. |
 | 378bc12, fbd303c, dc88e6c, 9efc16b, 1a685cb | What is corrupted, counted or staged | Sound: as strict or stricter. |
 
 ## Planted bugs

@@ -9,6 +9,7 @@ public enum FaultKind {
   RESTART,
   WIPE,
   OLD_DISK,
+  UNSEEN_OLD_DISK,
   CORRUPT,
   FULL_DISK,
   KILL_ALL,
@@ -21,7 +22,7 @@ public enum FaultKind {
 
   /** Whether weak reads may lag while it lasts. */
   boolean disconnects() {
-    return needsFirewall() || this == KILL_ALL || this == PAUSE_MAJORITY;
+    return needsFirewall() || this == UNSEEN_OLD_DISK || this == KILL_ALL || this == PAUSE_MAJORITY;
   }
 
   boolean needsFirewall() {

@@ -117,6 +117,7 @@ public final class Nemesis {
             case RESTART -> restart(node);
             case WIPE -> wipe(node);
             case OLD_DISK -> rollBack(node);
+            case UNSEEN_OLD_DISK -> rollBackUnseen(node);
             case CORRUPT -> corrupt(node);
             case FULL_DISK -> fillDisk(node);
             case KILL_ALL -> killAll(node);
@@ -180,6 +181,26 @@ public final class Nemesis {
     node.start();
   }
 
+  /** One node sees nothing of the writes that are rolled back, and one that does is then down. */
+  private void rollBackUnseen(LocalNode node) {
+    List<LocalNode> others = othersThan(node);
+    LocalNode unaware = others.getFirst();
+    LocalNode witness = others.getLast();
+    unaware.kill();
+    node.kill();
+    Path copy = Disks.copy(node);
+    node.start();
+    touchRoot();
+    Tasks.sleep(Duration.ofSeconds(1));
+    witness.kill();
+    Disks.restore(node, copy);
+    mayStop.add(node);
+    node.start();
+    unaware.start();
+    Tasks.sleep(LONG_HOLD);
+    witness.start();
+  }
+
   private void corrupt(LocalNode node) {
     node.kill();
     current += ", " + Disks.corrupt(node, random);
@@ -198,10 +219,14 @@ public final class Nemesis {
   private void killAll(LocalNode late) {
     Tasks.forEach(cluster.nodes(), cluster.nodes().size(), LocalNode::kill);
     othersThan(late).forEach(LocalNode::start);
+    touchRoot();
+    late.start();
+  }
+
+  private void touchRoot() {
     Patience.commit(
         Patience.get(() -> database.branch("main")),
         tx -> tx.set("root", Map.of("restarted", true)));
-    late.start();
   }
 
   private void cut(LocalNode node, List<LocalNode> others, boolean bothWays) {
