@@ -93,3 +93,19 @@ def test_a_table_holds_the_props_of_many_branches(db: Database, branch: Branch) 
     assert [row.props for row in rows] == [{"flow": 1}, None, {"flow": 2**60 + 1}, None]
     pytest.importorskip("pandas")
     assert db.table(forks, ["a", "nobody"]).loc[(forks[1].name, "a"), "flow"] == 2**60 + 1
+
+
+def test_a_scenario_of_many_pages_is_compared_and_merged_whole(branch: Branch) -> None:
+    wet = branch.fork(branch.name + "-wet")
+    ids = [f"gauge/{i}" for i in range(15_000)]
+    with wet.transaction("strong") as tx:
+        for id in ids:
+            tx.create(id, type="Gauge")
+            tx.link("a", "has", id)
+    changes = list(branch.diff(wet))
+    assert sorted(each.id for each in changes if isinstance(each, EntityChange)) == sorted(ids)
+    assert len(changes) == 2 * len(ids)
+    result = wet.merge_into(branch)
+    assert (result.entities, result.links) == (len(ids), len(ids))
+    digest = branch.digest()
+    assert (digest.digest, digest.entities) == (wet.digest().digest, len(ids) + 3)

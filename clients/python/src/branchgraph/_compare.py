@@ -9,6 +9,7 @@ from typing import Any
 from branchgraph import _values
 from branchgraph._errors import Error
 from branchgraph._nodes import Nodes
+from branchgraph._pages import pages
 from branchgraph._values import Link, decode_link, decode_props
 from branchgraph.v1 import compare_pb2, merge_pb2
 
@@ -113,13 +114,10 @@ def snapshot(nodes: Nodes, branch: str, at: int) -> compare_pb2.Snapshot:
 def digest(nodes: Nodes, of: compare_pb2.Snapshot) -> Digest:
     request = compare_pb2.PageRequest(to=of)
     high = low = entities = links = 0
-    while True:
-        page = nodes.call("Compare/Digest", request, compare_pb2.DigestPage)
+    for page in pages(nodes, "Compare/Digest", request, compare_pb2.DigestPage):
         high, low = (high + page.high) % 2**64, (low + page.low) % 2**64
         entities, links = entities + page.entities, links + page.links
-        if not page.HasField("rest"):
-            return Digest(f"{high:016x}{low:016x}", entities, links, of.stamp)
-        request.range.CopyFrom(page.rest)
+    return Digest(f"{high:016x}{low:016x}", entities, links, of.stamp)
 
 
 def diff(
@@ -127,17 +125,13 @@ def diff(
 ) -> Iterator[EntityChange | LinkChange]:
     request = compare_pb2.PageRequest(to=after)
     getattr(request, "from").CopyFrom(before)
-    while True:
-        page = nodes.call("Compare/Diff", request, compare_pb2.DiffPage)
+    for page in pages(nodes, "Compare/Diff", request, compare_pb2.DiffPage):
         yield from map(_entity_change, page.entities)
         for link in page.links:
             yield LinkChange(
                 decode_link(link.before) if link.HasField("before") else None,
                 decode_link(link.after) if link.HasField("after") else None,
             )
-        if not page.HasField("rest"):
-            return
-        request.range.CopyFrom(page.rest)
 
 
 def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:

@@ -4,6 +4,7 @@ import static org.branchgraph.files.BadValue.quote;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,10 @@ final class DelimitedFile {
   private static final Pattern LIST_SEPARATOR = Pattern.compile("(?<!\\\\);");
 
   private static final Pattern POINT_ZERO = Pattern.compile("-?\\d+\\.0");
+
+  /** What a row of units has under the id. The USGS's tables have a width there, such as 15s. */
+  private static final Pattern NO_UNIT = Pattern.compile("-+|\\[.*]|\\(.*\\)|\\d+[sn]");
+
   private static final Set<String> TOTALS = Set.of("Total", "TOTAL", "Grand Total");
 
   private interface LineAction {
@@ -62,8 +67,13 @@ final class DelimitedFile {
     findPointZeroIds(notes);
     forEachLine(
         (cells, line) -> {
-          lastRow = row(cells, line);
-          rows.accept(lastRow);
+          Row row = row(cells, line);
+          if (lastRow == null && looksLikeUnits(row)) {
+            throw new BadValue(
+                "this looks like a row of units; remove it, or move it down if it is data");
+          }
+          lastRow = row;
+          rows.accept(row);
           return true;
         });
     if (lastRow != null && lastRow.id != null && TOTALS.contains(lastRow.id)) {
@@ -71,6 +81,14 @@ final class DelimitedFile {
           lastRow.line,
           "this looks like a row of totals; remove it, or move it up if it is an entity");
     }
+  }
+
+  private boolean looksLikeUnits(Row row) {
+    String name = row.id == null ? row.source : row.id;
+    return name != null
+        && NO_UNIT.matcher(name).matches()
+        && Arrays.stream(surveys)
+            .anyMatch(survey -> survey != null && survey.isTextOnlyFor(row.line));
   }
 
   /** A data frame writes whole numbers as 17.0 once their column has a gap. The id is still 17. */

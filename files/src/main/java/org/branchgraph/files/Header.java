@@ -50,8 +50,15 @@ final class Header {
   /** Settles the case of the props' names, for a file that has one header. */
   static void nameProps(
       List<Column> columns, List<String> titles, InputFile file, Consumer<String> notes) {
+    boolean folds = HeaderCase.folds(titles, file.kind(), file.options());
+    if (folds
+        && file.options().propCase == ImportOptions.PropCase.AUTO
+        && columns.stream().anyMatch(column -> !column.space().isEmpty())) {
+      throw new BadValue(
+          "the header is in capitals, and its id space becomes part of every id; spell the header as it is meant, or pass --prop-case keep or lower");
+    }
     List<Column> folded = columns.stream().map(Column::inLowerCase).toList();
-    if (HeaderCase.folds(titles, file.kind(), file.options()) && !folded.equals(columns)) {
+    if (folds && !folded.equals(columns)) {
       notes.accept(
           "the props are named in lower case; --prop-case keep names them as the header does");
       Collections.copy(columns, folded);

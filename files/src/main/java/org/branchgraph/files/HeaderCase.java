@@ -30,13 +30,13 @@ final class HeaderCase {
   }
 
   private static boolean isRecased(List<String> titles, Kind kind, ImportOptions options) {
-    boolean capitals = titles.stream().noneMatch(title -> LOWER.matcher(title).find());
-    boolean capitalized = titles.stream().noneMatch(title -> NOT_CAPITALIZED.matcher(title).find());
+    List<String> names = titles.stream().map(title -> title.replaceFirst(":.*", "")).toList();
+    boolean capitals = names.stream().noneMatch(title -> LOWER.matcher(title).find());
+    boolean capitalized = names.stream().noneMatch(title -> NOT_CAPITALIZED.matcher(title).find());
     String chosen = kind == Kind.ENTITIES ? options.idColumn : options.sourceColumn;
     List<String> usual =
         kind == Kind.ENTITIES ? List.of("id", "~id") : List.of("source", "from", "~from");
     Stream<String> sought = chosen == null ? usual.stream() : Stream.of(chosen);
-    List<String> names = titles.stream().map(title -> title.replaceFirst(":.*", "")).toList();
     boolean misspelt =
         sought.anyMatch(
             name ->

@@ -32,7 +32,8 @@ record InputFile(Path path, Kind kind, ImportOptions options) {
       throw new NoSuchFileException(path.toString());
     }
     if (!Files.isRegularFile(path)) {
-      throw new BadFileException(path, "it is a folder or a pipe; name a file");
+      throw new BadFileException(
+          path, "it is a folder or a pipe; name a file, and repeat the option for several");
     }
     try {
       readByFormat(rows, note -> notes.accept(path + ": " + note));

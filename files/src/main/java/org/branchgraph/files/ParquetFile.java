@@ -15,6 +15,7 @@ import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -57,14 +58,19 @@ final class ParquetFile {
       }
     } catch (BadValue e) {
       throw line == 0 ? new BadFileException(file.path(), e.cause()) : file.error(line, e.cause());
-    } catch (IOException | IllegalArgumentException | UnsupportedOperationException e) {
-      throw new BadFileException(file.path(), "cannot read it as Parquet: " + e.getMessage());
+    } catch (CancellationException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new BadFileException(
+          file.path(),
+          "cannot read it as Parquet (%s); write it again, uncompressed or with Snappy, gzip or Zstandard"
+              .formatted(e.getMessage()));
     }
   }
 
   private static Value value(SchemaNode field, @Nullable Object cell) {
     if (!(cell instanceof PqList items)) {
-      return scalar(field, cell);
+      return scalar(field.name(), field, cell);
     }
     SchemaNode element = field;
     while (element instanceof SchemaNode.GroupNode group) {
@@ -72,13 +78,13 @@ final class ParquetFile {
     }
     var list = ValueList.newBuilder();
     for (Object item : items.values()) {
-      list.addValues(scalar(element, item));
+      list.addValues(scalar(field.name(), element, item));
     }
     return Value.newBuilder().setList(list).build();
   }
 
   /** Dates and times become ISO 8601 text. So do decimals that a double would round. */
-  private static Value scalar(SchemaNode field, @Nullable Object cell) {
+  private static Value scalar(String column, SchemaNode field, @Nullable Object cell) {
     var value = Value.newBuilder();
     switch (cell) {
       case Boolean flag -> value.setFlag(flag);
@@ -92,7 +98,7 @@ final class ParquetFile {
       case byte[] data -> value.setData(ByteString.copyFrom(data));
       case null, default ->
           throw new BadValue(
-              "column %s holds a structure, or null in a list; flatten it", quote(field.name()));
+              "column %s holds a structure, or null in a list; flatten it", quote(column));
     }
     return value.build();
   }

@@ -1,6 +1,8 @@
 package org.branchgraph.files;
 
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -9,6 +11,7 @@ final class Progress {
   private static final long GAP = TimeUnit.SECONDS.toNanos(1);
 
   private final Consumer<String> lines;
+  private final Set<String> noted = new HashSet<>();
   private String what = "";
   private long total;
   private long done;
@@ -34,8 +37,11 @@ final class Progress {
     }
   }
 
-  void note(String line) {
-    lines.accept(line);
+  /** Says it once, though a file may be read both for entities and for links. */
+  synchronized void note(String line) {
+    if (noted.add(line)) {
+      lines.accept(line);
+    }
   }
 
   static String number(long count) {

@@ -104,6 +104,15 @@ final class Survey {
             .formatted(text.line(), quote(text.cell()));
   }
 
+  /** Whether all other cells are numbers. */
+  boolean isTextOnlyFor(long line) {
+    Example text = first.get(Shape.TEXT);
+    return text != null
+        && text.line() == line
+        && textCells == 1
+        && (saw(Shape.INTEGER) || saw(Shape.REAL));
+  }
+
   private @Nullable Example withComma() {
     Example found = first.getOrDefault(Shape.GROUPED, first.get(Shape.AMBIGUOUS_COMMA));
     return found != null ? found : first.get(Shape.DECIMAL_COMMA);

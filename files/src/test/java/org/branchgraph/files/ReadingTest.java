@@ -87,6 +87,8 @@ class ReadingTest {
         Arguments.of("id,km\na,1\n,2\n", "line 3: the id is empty"),
         Arguments.of("id,km\na,1\na,2\n", "line 3: the id 'a' has other values at line 2"),
         Arguments.of("id,km\na,1\nTotal,1\n", "line 3: this looks like a row of totals"),
+        Arguments.of(":ID(DAM),BUILT:INT\n1,1936\n", "line 1: the header is in capitals"),
+        Arguments.of("id,length\n-,km\na,1\n", "line 2: this looks like a row of units"),
         Arguments.of("id,km,km\na,1,2\n", "line 1: the column 'km' comes twice"),
         Arguments.of("id,name\na,\"open\nb,c\n", "line 2: a quote is never closed"),
         Arguments.of("id,km:int\na,1\nb,x\n", "line 3: in column 'km', 'x' is not a 64-bit"),
@@ -219,6 +221,18 @@ class ReadingTest {
                 "cost",
                 1.25));
     assertThat(staged.props("2")).isEmpty();
+  }
+
+  @Test
+  void aDamagedParquetFileIsNamed() throws IOException {
+    try (var in = ReadingTest.class.getResourceAsStream("snappy.parquet")) {
+      byte[] bytes = in.readAllBytes();
+      Arrays.fill(bytes, 18, 60, (byte) -1);
+      options.entities = List.of(file(bytes));
+    }
+    assertThatThrownBy(() -> Staged.of(options))
+        .hasMessageStartingWith(dir.toString())
+        .hasMessageContaining("write it again");
   }
 
   private Staged entities(String text) throws IOException {

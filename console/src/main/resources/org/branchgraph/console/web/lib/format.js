@@ -49,3 +49,6 @@ export function clip(text, most) {
   const letters = [...text];
   return letters.length > most ? `${letters.slice(0, most - 1).join('')}…` : text;
 }
+
+/** Puts s-2 before s-10. */
+export const COLLATOR = new Intl.Collator('en', { numeric: true });

@@ -1,10 +1,9 @@
 // A table that filters, sorts and pages, so that it draws few rows however many it holds.
 import { fill, h } from './dom.js';
-import { count } from './format.js';
+import { COLLATOR, count } from './format.js';
 import { empty, searchBox } from './widgets.js';
 
 const PAGE_ROWS = 50;
-const COLLATOR = new Intl.Collator('en', { numeric: true });
 
 export const textColumn = (title, key, show = key) => ({ title, key, show });
 

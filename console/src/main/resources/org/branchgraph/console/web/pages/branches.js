@@ -1,7 +1,7 @@
 // The tree of forks. Only the part that is open gets drawn.
 import { call } from '../lib/api.js';
 import { fill, h, link } from '../lib/dom.js';
-import { count, counted, stampTime, time } from '../lib/format.js';
+import { COLLATOR, count, counted, stampTime, time } from '../lib/format.js';
 import { badge, card, empty, later, searchBox } from '../lib/widgets.js';
 
 const AT_ONCE = 50;
@@ -12,7 +12,7 @@ const TOP = null;
 
 export function branches(params, signal) {
   return later(async () => {
-    const all = await listAll(signal);
+    const all = (await listAll(signal)).sort((a, b) => COLLATOR.compare(a.name, b.name));
     const ids = new Set(all.map((branch) => branch.id));
     const forks = Map.groupBy(all, ({ parentId }) => (ids.has(parentId) ? parentId : TOP));
     const tree = h('div.tree');
