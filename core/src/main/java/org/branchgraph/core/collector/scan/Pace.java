@@ -12,8 +12,8 @@ public final class Pace {
   private static final long QUIET_COMMITS_PER_SECOND = 20;
   private static final double BUSY_COMMITS_PER_SECOND = 15_000;
 
-  /** A dozen callers may be queued, and must all be served before they give up. */
-  private static final long REST_MILLIS_MAX = 250;
+  /** Work that had to wait for a core seems long, and a pass must end however busy the node is. */
+  private static final long REST_MILLIS_MAX = 150;
 
   private final Lane control;
   private final CommitRate commits;
