@@ -41,6 +41,7 @@ The model test and the staged races passed on the core's first run. The campaign
 | A node never reached a shard again, while `status` said healthy. | Its catalog went back to before the catalog's only member had moved, and named nobody who knew. | It asks whoever surveys it. |
 | A slow fork of the present, or a slow `add`, got `Expired`. | Its own internal stamp outlasted a 3 s retention. | It is retried. |
 | An exception in pruning. | A replica was removed while another was being pruned. | Skip it. |
+| A founder took its own wild clock for the cluster's. | A crash took its catalog back to when it was the only node. | A node that restarts alone hears from the catalog first. |
 | A wiped node halted. | A collector call reached it before it had a catalog. | Refuse the call. |
 
 Some 15,000 seeds of the campaign were played, in batches, each on the code of the moment; one takes

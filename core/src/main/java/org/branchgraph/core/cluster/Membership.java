@@ -135,8 +135,7 @@ public final class Membership {
     if (!admission.isRegistered()) {
       registered.await();
     }
-    timeKeeper.start();
-    hosting.start();
+    timeKeeper.start(hosting::start);
     movers.forEach(Mover::start);
     joined = true;
     LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.log.Member;
@@ -73,13 +74,38 @@ final class TimeKeeper {
         .build();
   }
 
-  /** Waits until the clock is set. A node that has run before may start with its last time. */
-  void start() {
-    lane.start(this::keepTime);
+  /**
+   * Waits until the clock is set, and opens the replicas. A node that has run before may start with
+   * its last time.
+   */
+  void start(Runnable openReplicas) {
+    boolean resumesAlone = state.time() != 0 && Roster.present(catalog.view()).size() == 1;
+    if (resumesAlone) {
+      openReplicas.run();
+    }
+    lane.start(
+        () -> {
+          if (resumesAlone) {
+            awaitRoster();
+          }
+          keepTime();
+        });
     if (state.time() == 0) {
       settled.await();
     } else {
       settled.endsBy(lane.deadline(START_MILLIS));
+    }
+    if (!resumesAlone) {
+      openReplicas.run();
+    }
+  }
+
+  /** A crash may have taken its copy of the catalog back to before the others joined. */
+  private void awaitRoster() {
+    Catalog access = catalog.on(lane);
+    while (lane.spawn(() -> access.refresh(lane.deadline(ANSWER_MILLIS))).settle() != null
+        && Roster.present(catalog.view()).size() == 1) {
+      lane.sleep(UNSETTLED_PAUSE_MILLIS);
     }
   }
 

@@ -3,6 +3,7 @@ package org.branchgraph.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -42,6 +43,28 @@ class ClockTest {
           world.sleep(60_000);
 
           assertThat(errorMillis(cluster)).as("a drift of 1%").isBetween(0L, 600L);
+        });
+  }
+
+  @Test
+  void aFounderThatACrashMadeForgetItsPeersDoesNotAgreeWithItself() {
+    Seeds.run(
+        12,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(1));
+          SimNode founder = cluster.node(0);
+          world.sleep(3000);
+          founder.host().store().flush();
+          cluster.addNode();
+          cluster.addNode();
+          world.sleep(300);
+          founder.host().setClockError(HOURS_OFF);
+          founder.crash();
+          founder.start();
+
+          long stamp = cluster.client().branch("main").write(tx -> tx.set("root", Map.of("a", 1)));
+          assertThat(Stamps.toUnixMicros(stamp) - world.unixMicros())
+              .isBetween(-100_000L, 5_000_000L);
         });
   }
 
