@@ -32,6 +32,8 @@ final class Heads {
 
   private static final Side[] SIDES = Side.values();
 
+  final Presence presence;
+
   private final Lane lane;
   private final Store store;
   private final Shard shard;
@@ -42,6 +44,7 @@ final class Heads {
   private int sheddings;
 
   Heads(Lane lane, Store store, Shard shard, LongSupplier budgetBytes) {
+    presence = new Presence(lane, budgetBytes);
     this.lane = lane;
     this.store = store;
     this.shard = shard;
@@ -77,6 +80,7 @@ final class Heads {
 
   /** To be told of everything that the replica writes. */
   void written(Batch batch) {
+    presence.written(batch);
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) -> {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -85,7 +86,7 @@ final class Leader {
       validateReads(request);
       Locks.Hold obstacle = locks.clashing(footprint, unused -> true);
       if (obstacle == null) {
-        request.getChecksList().forEach(check -> validate(request.getLayer(), check));
+        request.getChecksList().forEach(check -> validate(request, check));
         return;
       }
       if (mustYield(request, footprint)) {
@@ -131,8 +132,9 @@ final class Leader {
     }
   }
 
-  private void validate(int layer, Check check) {
-    if (LayerScan.exists(replica, layer, check) != check.getExists()) {
+  private void validate(CommitRequest request, Check check) {
+    BooleanSupplier lookUp = () -> LayerScan.exists(replica, request.getLayer(), check);
+    if (heads.presence.exists(request, check, lookUp) != check.getExists()) {
       String id = Keys.entity(check.getKey());
       throw check.getExists()
           ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
