@@ -85,7 +85,9 @@ final class Heads {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) -> {
           LayerHead[] sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
-          if (sides != null) {
+          if (sides != null && presence.isLoad(Keys.layer(key), batch)) {
+            head(sides, Side.of(key)).putWithoutAdding(hashOf(key), key, value);
+          } else if (sides != null) {
             head(sides, Side.of(key)).put(hashOf(key), key, value);
           }
         }

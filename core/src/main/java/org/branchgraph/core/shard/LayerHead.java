@@ -63,6 +63,15 @@ final class LayerHead {
     }
   }
 
+  /** As {@link #put}, but leaves a new row in the store. */
+  void putWithoutAdding(int hash, byte[] key, byte[] value) {
+    if (rows.containsKey(hash)) {
+      put(hash, key, value);
+    } else if (complete || surveying) {
+      set(hash, UNLOADED);
+    }
+  }
+
   void delete(int hash, byte[] key) {
     byte[] row = known(hash);
     if (row.length > 0 && Row.has(row, key)) {

@@ -2,6 +2,8 @@ package org.branchgraph.core.shard;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.BooleanSupplier;
@@ -51,6 +53,11 @@ final class Presence {
       existing.add(name);
     }
     return exists;
+  }
+
+  /** Whether the batch is probably a load's, whose entities nobody is about to read. */
+  boolean isLoad(int layer, Batch batch) {
+    return batch.changes().size() >= BULK_CHECKS_MIN && layers.contains(layer);
   }
 
   /** To be told of everything that the replica writes. */
