@@ -15,6 +15,7 @@ abstract class Call {
   final boolean movable;
 
   final long madeAt = System.nanoTime();
+  private final Thread caller = Thread.currentThread();
 
   /** Whether the node may have received the request. */
   boolean sent;
@@ -30,6 +31,11 @@ abstract class Call {
 
   /** No answer will come. */
   abstract void failed(BranchgraphException error);
+
+  /** Whether the thread that made the call is blocked, most likely on its answer. */
+  final boolean isWaitedFor() {
+    return caller.getState() == Thread.State.WAITING;
+  }
 
   /** The time that the node gets: less than the client's, so that its answer arrives. */
   final int nodeTimeoutMillis(long now) {

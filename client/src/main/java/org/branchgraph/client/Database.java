@@ -53,11 +53,11 @@ public final class Database implements AutoCloseable {
   private Database(Config config) {
     this.config = config;
     this.timeoutNanos = config.timeout().toNanos();
-    // Making a call takes about a third of the work of sending it and reading its answer.
+    // Each further thread makes all of them wake more often for less work.
     int cores = Runtime.getRuntime().availableProcessors();
-    int threads = Math.min(Math.max(1, cores * 3 / 4), config.nodes().size() * config.streams());
+    int threads = Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
     var factory = new DefaultThreadFactory(Nodes.THREADS, true);
-    this.loops = Stream.generate(() -> new Loop(factory)).limit(threads).toList();
+    this.loops = Stream.generate(() -> new Loop(factory, cores)).limit(threads).toList();
     this.pools =
         Stream.generate(() -> new Nodes(config, this::nextLoop)).limit(config.streams()).toList();
   }

@@ -23,16 +23,24 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Loop {
   private static final int UNHURRIED_FROM_CALLS = 64;
-  private static final long ROUND_PER_CALL = MICROSECONDS.toNanos(4);
-  private static final long ROUND_MAX = MICROSECONDS.toNanos(500);
+  private static final long ROUND_PER_CALL = MICROSECONDS.toNanos(8);
+  private static final long ROUND_MAX = MICROSECONDS.toNanos(1000);
+  private static final long POLL = MICROSECONDS.toNanos(200);
+
+  /** With fewer cores, polling would keep the awaited thread from running. */
+  private static final int POLLS_FROM_CORES = 3;
 
   private final EventLoop thread;
+  private final boolean mayPoll;
   private final List<Runnable> forNextRound = new ArrayList<>();
   private long round;
   private long roundBegan = System.nanoTime();
+  private long wokeCallerAt = roundBegan;
+  private long pollUntil = roundBegan;
   private int calls;
 
-  Loop(ThreadFactory threads) {
+  Loop(ThreadFactory threads, int cores) {
+    mayPoll = cores >= POLLS_FROM_CORES;
     var io = NioIoHandler.newFactory(SelectorProvider.provider(), () -> this::beginRound);
     thread = new MultiThreadIoEventLoopGroup(1, threads, io).next();
   }
@@ -61,6 +69,17 @@ final class Loop {
     calls += moreCalls;
   }
 
+  /**
+   * Notes that an answer lets a blocked thread go on. When that happens often, its next call and
+   * the next answer are near, and polling for them is quicker than being woken.
+   */
+  void wakesCaller(long now) {
+    if (mayPoll && now - wokeCallerAt < 2 * POLL) {
+      pollUntil = now + POLL;
+    }
+    wokeCallerAt = now;
+  }
+
   private int beginRound(IntSupplier selectNow, boolean hasTasks) throws Exception {
     long length = Math.min(ROUND_MAX, (calls - UNHURRIED_FROM_CALLS) * ROUND_PER_CALL);
     if (length > 0) {
@@ -68,10 +87,10 @@ final class Loop {
       roundBegan = System.nanoTime();
     }
     round++;
-    boolean hasWork = hasTasks || !forNextRound.isEmpty();
+    boolean staysAwake = hasTasks || !forNextRound.isEmpty() || System.nanoTime() - pollUntil < 0;
     forNextRound.forEach(thread::execute);
     forNextRound.clear();
-    int ready = hasWork || length > 0 ? selectNow.get() : 0;
-    return hasWork || ready > 0 ? ready : SelectStrategy.SELECT;
+    int ready = staysAwake || length > 0 ? selectNow.get() : 0;
+    return staysAwake || ready > 0 ? ready : SelectStrategy.SELECT;
   }
 }

@@ -223,6 +223,9 @@ final class Session extends ClientCall.Listener<Answers> {
         shortestWait = Math.min(shortestWait, heardAt - call.madeAt);
         calls.decrementAndGet();
         loop.count(-1);
+        if (call.isWaitedFor()) {
+          loop.wakesCaller(heardAt);
+        }
         call.answered(answer);
       }
     }
