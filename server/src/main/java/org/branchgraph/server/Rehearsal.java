@@ -67,7 +67,7 @@ final class Rehearsal implements WarmUp {
     STAGED.set(true);
     try {
       try (var cluster = ScratchCluster.start(folder.scratch(), tls);
-          var traffic = new ScratchTraffic(cluster.connect())) {
+          var traffic = new ScratchTraffic(cluster)) {
         awaitCompiler(traffic, () -> wanted.getAsBoolean() && secondsSince(began) < SECONDS_MAX);
         LOG.info("Ran {} transactions; {} failed", traffic.transactions(), traffic.failures());
       } finally {

@@ -3,7 +3,6 @@ package org.branchgraph.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
-import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -12,6 +11,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Three small nodes inside this process, on the same code as a real one. They have an authority and
+ * Four small nodes inside this process, on the same code as a real one. They have an authority and
  * a token of their own, so nothing else can talk to them, nor they to anything else.
  */
 final class ScratchCluster implements Closeable, RaftReplication.Alarms {
@@ -42,7 +42,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   /** A loopback address that no real node is likely to want a port of. */
   private static final String HOST = "127.255.0.1";
 
-  private static final int NODES = 3;
+  static final int NODES = 4;
   private static final int LANES = 2;
   private static final long STORE_BYTES = 24 << 20;
   private static final long CACHE_BYTES = 4 << 20;
@@ -56,6 +56,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   private final Path dir;
   private final Path credentials;
   private final boolean tls;
+  private ChannelCredentials trust = InsecureChannelCredentials.create();
 
   private ScratchCluster(Path dir, boolean tls) {
     this.dir = dir;
@@ -79,6 +80,10 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     Certificates.createAuthority(dir.resolve("authority"));
     Certificates.issue(dir.resolve("authority"), credentials, HOST);
     Certificates certificates = Certificates.load(credentials);
+    if (tls) {
+      File authority = credentials.resolve(Certificates.AUTHORITY).toFile();
+      trust = TlsChannelCredentials.newBuilder().trustManager(authority).build();
+    }
     List<String> seeds = new ArrayList<>();
     List<CompletableFuture<?>> ready = new ArrayList<>();
     for (int i = 0; i < NODES; i++) {
@@ -120,28 +125,18 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     }
   }
 
-  /** An admin's channel to each node. They close with the cluster. */
-  List<Channel> connect() throws IOException {
-    ChannelCredentials trust =
-        tls
-            ? TlsChannelCredentials.newBuilder()
-                .trustManager(credentials.resolve(Certificates.AUTHORITY).toFile())
-                .build()
-            : InsecureChannelCredentials.create();
+  /** An admin's channel to a node. It closes with the cluster at the latest. */
+  synchronized ManagedChannel connect(int node) {
     Metadata headers = new Metadata();
     headers.put(
         Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
-    List<Channel> channels = new ArrayList<>();
-    for (InetSocketAddress entrance : entrances) {
-      ManagedChannel channel =
-          NettyChannelBuilder.forAddress(entrance, trust)
-              .directExecutor()
-              .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-              .build();
-      parts.register(channel::shutdownNow);
-      channels.add(channel);
-    }
-    return channels;
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(entrances.get(node), trust)
+            .directExecutor()
+            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+            .build();
+    parts.register(channel::shutdownNow);
+    return channel;
   }
 
   @Override
@@ -155,7 +150,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     parts.close();
   }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Channel;
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,11 +17,12 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
+import org.branchgraph.api.Rollback;
 import org.branchgraph.api.TransactionsGrpc;
 
 /** The least client that can run transactions on a scratch node. Thread-safe; its calls wait. */
 final class ScratchSession implements StreamObserver<Replies> {
-  private static final long REPLY_SECONDS = 10;
+  private static final int REPLY_SECONDS = 10;
   private static final Reply SILENCE =
       Reply.newBuilder().setProblem(Problem.getDefaultInstance()).build();
 
@@ -30,6 +33,7 @@ final class ScratchSession implements StreamObserver<Replies> {
   private final StreamObserver<Requests> requests;
   private final AtomicLong failures = new AtomicLong();
   private volatile long now;
+  private volatile long ownLast;
 
   ScratchSession(Channel node) {
     requests = TransactionsGrpc.newStub(node).session(this);
@@ -40,8 +44,22 @@ final class ScratchSession implements StreamObserver<Replies> {
     return failures.get();
   }
 
-  void read(Request.Builder request) {
-    ask(request.setTransaction(numbers.incrementAndGet()).setLast(true));
+  /** Runs each request as a transaction of its own, all in one batch. */
+  void read(Request.Builder... reads) {
+    for (Request.Builder read : reads) {
+      read.setTransaction(numbers.incrementAndGet()).setLast(true);
+    }
+    ask(reads);
+  }
+
+  /** Begins a transaction and rolls it back. Returns its snapshot. */
+  long abandon(Request.Builder request) {
+    long number = numbers.incrementAndGet();
+    long snapshot = ask(request.setTransaction(number)).getSnapshot();
+    var rollback =
+        Request.newBuilder().setTransaction(number).setRollback(Rollback.getDefaultInstance());
+    send(Requests.newBuilder().addRequests(rollback));
+    return snapshot;
   }
 
   /** Runs one transaction, whose last step commits it. */
@@ -50,24 +68,35 @@ final class ScratchSession implements StreamObserver<Replies> {
     CommitId.Builder id = CommitId.newBuilder().setClient(client).setSequence(number).setSent(now);
     steps[steps.length - 1].getCommitBuilder().setId(id);
     for (Request.Builder step : steps) {
-      if (ask(step.setTransaction(number)).hasProblem()) {
+      Reply reply = ask(step.setTransaction(number));
+      if (reply.hasProblem()) {
         return;
       }
+      ownLast = reply.getCommitted().getStamp();
     }
   }
 
-  private Reply ask(Request.Builder request) {
-    var reply = new CompletableFuture<Reply>();
-    request.setId(numbers.incrementAndGet());
-    waiting.put(request.getId(), reply);
-    synchronized (this) {
-      requests.onNext(Requests.newBuilder().addRequests(request).build());
+  /** Waits for all the replies, and returns the last. */
+  private Reply ask(Request.Builder... asked) {
+    Requests.Builder batch = Requests.newBuilder();
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (Request.Builder request : asked) {
+      if (request.hasBegin()) {
+        request.getBeginBuilder().setOwnLast(ownLast);
+      }
+      request.setId(numbers.incrementAndGet()).setTimeoutMillis(REPLY_SECONDS * 1000);
+      var reply = new CompletableFuture<Reply>();
+      waiting.put(request.getId(), reply);
+      replies.add(reply.completeOnTimeout(SILENCE, REPLY_SECONDS, SECONDS));
+      batch.addRequests(request);
     }
-    Reply answer = reply.completeOnTimeout(SILENCE, REPLY_SECONDS, SECONDS).join();
-    if (answer.hasProblem()) {
-      failures.incrementAndGet();
-    }
-    return answer;
+    send(batch);
+    failures.addAndGet(replies.stream().filter(reply -> reply.join().hasProblem()).count());
+    return replies.getLast().join();
+  }
+
+  private synchronized void send(Requests.Builder batch) {
+    requests.onNext(batch.build());
   }
 
   @Override

@@ -5,16 +5,20 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
+import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
@@ -22,17 +26,24 @@ import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.api.SetContent;
 import org.branchgraph.api.SetProps;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
 
-/** Every common kind of request, on a wide branch and on forks, again and again until closed. */
+/**
+ * Every common kind of request, on a wide branch and on forks, again and again until closed.
+ * Clients connect and replicas move too: the JVM throws code away when it takes a path that it has
+ * not seen.
+ */
 final class ScratchTraffic implements AutoCloseable {
   private static final int ENTITIES = 4000;
   private static final int ENTITIES_PER_COMMIT = 100;
@@ -43,6 +54,7 @@ final class ScratchTraffic implements AutoCloseable {
   private static final Duration USER_PAUSE = Duration.ofMillis(5);
   private static final Duration UPKEEP_PAUSE = Duration.ofSeconds(1);
 
+  private final ScratchCluster cluster;
   private final Channel first;
   private final List<ScratchSession> sessions;
   private final List<Integer> forks = new ArrayList<>();
@@ -50,9 +62,13 @@ final class ScratchTraffic implements AutoCloseable {
   private final AtomicLong transactions = new AtomicLong();
   private volatile boolean closed;
 
-  ScratchTraffic(List<Channel> nodes) {
-    first = nodes.getFirst();
-    sessions = nodes.stream().map(ScratchSession::new).toList();
+  ScratchTraffic(ScratchCluster cluster) {
+    this.cluster = cluster;
+    first = cluster.connect(0);
+    sessions =
+        IntStream.range(0, ScratchCluster.NODES)
+            .mapToObj(node -> new ScratchSession(cluster.connect(node)))
+            .toList();
     for (int from = 0; from < ENTITIES; from += ENTITIES_PER_COMMIT) {
       Request.Builder load = begin(Charter.MAIN_ID, true);
       for (int i = from; i < from + ENTITIES_PER_COMMIT; i++) {
@@ -64,6 +80,8 @@ final class ScratchTraffic implements AutoCloseable {
     IntStream.range(0, FORKS).forEach(i -> forks.add(fork("fork-" + i)));
     IntStream.range(0, USERS).forEach(i -> repeat(this::transact, USER_PAUSE));
     repeat(this::upkeep, UPKEEP_PAUSE);
+    repeat(this::moveReplica, UPKEEP_PAUSE);
+    repeat(this::visit, UPKEEP_PAUSE);
   }
 
   long transactions() {
@@ -78,7 +96,11 @@ final class ScratchTraffic implements AutoCloseable {
     Runnable loop =
         () -> {
           while (!closed) {
-            work.run();
+            try {
+              work.run();
+            } catch (StatusRuntimeException | CompletionException refused) {
+              // The code has run, whatever the answer.
+            }
             Uninterruptibles.sleepUninterruptibly(pause);
           }
         };
@@ -94,16 +116,31 @@ final class ScratchTraffic implements AutoCloseable {
       case 1 ->
           session.read(
               weak.setTraverse(
-                  Traverse.newBuilder().setStart(anyId()).setIncoming(toss()).setLimit(20)));
+                  Traverse.newBuilder()
+                      .setStart(anyId())
+                      .setIncoming(toss())
+                      .setLimit(1 + below(50))));
       case 2 ->
           session.read(weak.setLinks(ListLinks.newBuilder().setId(anyId()).setIncoming(toss())));
-      case 3, 4, 5, 6, 7, 8 ->
-          session.read(
-              weak.setGet(
-                  Get.newBuilder().addIds(anyId()).setLinks(true).setContent(below(8) == 0)));
+      case 3 -> session.read(get(branch), get(branch), get(branch));
+      case 4 -> glance(session, branch);
+      case 5, 6, 7, 8 -> session.read(get(branch));
       default -> session.commit(weak.addAllEdits(anyEdits()));
     }
     transactions.incrementAndGet();
+  }
+
+  private static Request.Builder get(int branch) {
+    return begin(branch, false)
+        .setGet(Get.newBuilder().addIds(anyId()).setLinks(true).setContent(below(8) == 0));
+  }
+
+  /** Takes a snapshot, and reads at its stamp. */
+  private static void glance(ScratchSession session, int branch) {
+    long stamp = session.abandon(begin(branch, toss()).setGet(Get.getDefaultInstance()));
+    Request.Builder past = get(branch);
+    past.getBeginBuilder().setAt(stamp);
+    session.read(past);
   }
 
   private static void transfer(ScratchSession session, int branch) {
@@ -133,15 +170,31 @@ final class ScratchTraffic implements AutoCloseable {
   }
 
   private void upkeep() {
+    String name = "passing-" + transactions();
+    fork(name);
+    branches().deleteBranch(BranchName.newBuilder().setName(name).build());
+    CollectorGrpc.newBlockingStub(first)
+        .withDeadlineAfter(CALL_SECONDS, SECONDS)
+        .runPass(RunPassRequest.newBuilder().setRequestId(transactions()).build());
+  }
+
+  private void moveReplica() {
+    var steward = ClusterGrpc.newBlockingStub(first).withDeadlineAfter(CALL_SECONDS, SECONDS);
+    List<ShardStatus> shards = steward.getStatus(StatusQuery.getDefaultInstance()).getShardsList();
+    ShardStatus shard = shards.get(below(shards.size()));
+    steward.moveReplica(
+        MoveRequest.newBuilder().setShard(shard.getId()).setFrom(shard.getReplicas(0)).build());
+  }
+
+  /** A new client, which reads more at once than a packet holds. */
+  private void visit() {
+    ManagedChannel channel = cluster.connect(below(ScratchCluster.NODES));
     try {
-      String name = "passing-" + transactions();
-      fork(name);
-      branches().deleteBranch(BranchName.newBuilder().setName(name).build());
-      CollectorGrpc.newBlockingStub(first)
-          .withDeadlineAfter(CALL_SECONDS, SECONDS)
-          .runPass(RunPassRequest.newBuilder().setRequestId(transactions()).build());
-    } catch (StatusRuntimeException refused) {
-      // The code has run, whatever the answer.
+      List<String> ids = Stream.generate(ScratchTraffic::anyId).limit(ENTITIES_PER_COMMIT).toList();
+      Get.Builder get = Get.newBuilder().addAllIds(ids).setContent(true).setLinks(toss());
+      new ScratchSession(channel).read(begin(forks.getFirst(), toss()).setGet(get));
+    } finally {
+      channel.shutdownNow();
     }
   }
 
@@ -161,19 +214,23 @@ final class ScratchTraffic implements AutoCloseable {
 
   private static Edit create(String id) {
     var entity = Entity.newBuilder().setId(id).setType("T").setContent(content());
-    IntStream.range(0, 4).forEach(i -> entity.addProps(prop(i)));
-    return Edit.newBuilder().setCreate(entity).build();
+    return Edit.newBuilder().setCreate(entity.addAllProps(props(below(10)))).build();
   }
 
   private static Edit set(String id) {
     return Edit.newBuilder()
-        .setSet(SetProps.newBuilder().setId(id).addProps(prop(below(5))))
+        .setSet(SetProps.newBuilder().setId(id).addAllProps(props(1 + below(2))))
         .build();
   }
 
   private static Edit link(String source, String target) {
     var link = Link.newBuilder().setSource(source).setType("to").setTarget(target);
     return Edit.newBuilder().setLink(link.setKey("k" + below(1000))).build();
+  }
+
+  private static List<Prop> props(int count) {
+    int first = below(4);
+    return IntStream.range(first, first + count).mapToObj(ScratchTraffic::prop).toList();
   }
 
   private static Prop prop(int number) {
@@ -196,7 +253,7 @@ final class ScratchTraffic implements AutoCloseable {
   }
 
   private static String id(int number) {
-    return "entity/" + number;
+    return "entity/".repeat(number % 4) + number;
   }
 
   private static int below(int bound) {

@@ -17,7 +17,7 @@ class ScratchClusterTest {
   @ValueSource(booleans = {false, true})
   void itServesItsTrafficAndThenCloses(boolean tls, @TempDir Path dir) throws IOException {
     try (var cluster = ScratchCluster.start(dir, tls);
-        var traffic = new ScratchTraffic(cluster.connect())) {
+        var traffic = new ScratchTraffic(cluster)) {
       while (traffic.transactions() < REQUESTS) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
       }
