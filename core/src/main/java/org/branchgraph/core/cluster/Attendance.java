@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -14,7 +15,11 @@ final class Attendance {
   /** A retired node is expected to go. */
   private static final long RETIRED_SILENCE_MILLIS = 5000;
 
+  /** A node that is back has a backlog, and its shards' figures do not show their load yet. */
+  private static final long RETURN_MILLIS = 15_000;
+
   private final Lane lane;
+  private final Map<String, Deadline> returning = new HashMap<>();
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private Deadline unbrokenUntil;
 
@@ -34,6 +39,7 @@ final class Attendance {
         silentSinceNanos.remove(node.getAddress());
       } else {
         silentSinceNanos.putIfAbsent(node.getAddress(), lane.nanos());
+        returning.put(node.getAddress(), lane.deadline(RETURN_MILLIS));
       }
       long patience =
           census.isRetired(node) ? RETIRED_SILENCE_MILLIS : census.rules.getAbsentAfterMillis();
@@ -41,6 +47,12 @@ final class Attendance {
         plan.setAbsent(node, !answered);
       }
     }
+  }
+
+  /** The nodes that have missed a survey of late. */
+  Set<String> returning() {
+    returning.values().removeIf(Deadline::passed);
+    return Set.copyOf(returning.keySet());
   }
 
   long silentMillis(String node) {

@@ -51,7 +51,7 @@ final class Balancer {
     if (plan.isBusy()) {
       census.groups().forEach(group -> keepStandIn(plan, group));
     }
-    List<Seat> seats = plan.ready();
+    List<Seat> seats = plan.working();
     double mean = seats.stream().mapToDouble(seat -> seat.weight).average().orElse(0);
     // Where every node holds every shard, a split leaves them as busy as before.
     boolean maySplit =
@@ -89,8 +89,8 @@ final class Balancer {
     if (plan.isFree(group)
         && !plan.seat(group.row.getMembers(0)).ready
         && leader != null
-        && group.row.getMembersList().contains(leader)
-        && plan.seat(leader).ready) {
+        && group.row.getMembersList().indexOf(leader) > 0
+        && plan.seat(leader).working) {
       plan.prefer(group, leader);
     }
   }

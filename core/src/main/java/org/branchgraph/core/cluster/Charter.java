@@ -57,7 +57,9 @@ public final class Charter {
     cut(update, MAIN_ID + 1, Integer.MAX_VALUE, forkShards, Keys.firstPosition(1));
     Figure.LAST_SHARD_ID.set(update, shards);
     int size = Groups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
-    Groups.put(update, Shard.newBuilder().addAllMembers(place(0, size, Spread.of(nodes, size))));
+    // Far apart, since hosts with neighbouring names are often cut off together.
+    List<Member> catalog = place(0, size, Spread.of(nodes, size), nodes.size() / size);
+    Groups.put(update, Shard.newBuilder().addAllMembers(catalog));
   }
 
   private static int orElse(int rule, int fallback) {
@@ -77,7 +79,7 @@ public final class Charter {
             .toArray();
     Arrays.stream(leaders).forEach(leader -> replicas[leader]++);
     for (int i = 0; i < count; i++) {
-      List<Member> members = place(leaders[i], rules.getReplicas(), spread);
+      List<Member> members = place(leaders[i], rules.getReplicas(), spread, 0);
       Groups.put(
           update,
           Shard.newBuilder()
@@ -89,12 +91,14 @@ public final class Charter {
     }
   }
 
-  private List<Member> place(int leader, int size, Spread spread) {
+  /** The search for each follower starts a stride further from the leader. */
+  private List<Member> place(int leader, int size, Spread spread, int stride) {
     List<NodeRow> chosen = new ArrayList<>(List.of(nodes.get(leader)));
     while (chosen.size() < size) {
-      int follower = leastUsed(leader, node -> spread.allows(node, chosen));
+      int from = leader + chosen.size() * stride;
+      int follower = leastUsed(from, node -> spread.allows(node, chosen));
       if (follower < 0) {
-        follower = leastUsed(leader, node -> !chosen.contains(node));
+        follower = leastUsed(from, node -> !chosen.contains(node));
       }
       replicas[follower]++;
       chosen.add(nodes.get(follower));
@@ -109,11 +113,11 @@ public final class Charter {
         .toList();
   }
 
-  /** Of equals, the first after the leader; -1 if none is eligible. */
-  private int leastUsed(int leader, Predicate<NodeRow> eligible) {
+  /** Of equals, the first from this place on; -1 if none is eligible. */
+  private int leastUsed(int from, Predicate<NodeRow> eligible) {
     int best = -1;
-    for (int step = 1; step < nodes.size(); step++) {
-      int i = (leader + step) % nodes.size();
+    for (int step = 0; step < nodes.size(); step++) {
+      int i = (from + step) % nodes.size();
       if ((best < 0 || replicas[i] < replicas[best]) && eligible.test(nodes.get(i))) {
         best = i;
       }

@@ -42,14 +42,16 @@ final class Plan {
   private final List<Step> steps = new ArrayList<>();
   private final ShardIds shardIds;
 
-  Plan(Census census, Set<String> lulled) {
+  Plan(Census census, Set<String> lulled, Set<String> returning) {
     this.census = census;
     this.lulled = lulled;
     busy = census.isBusy();
     shardIds = new ShardIds(census.view);
     staying = Roster.staying(census.view);
     for (NodeRow node : census.nodes()) {
-      seats.put(node.getAddress(), new Seat(node, census.report(node.getAddress())));
+      String address = node.getAddress();
+      seats.put(
+          address, new Seat(node, census.report(address), busy && returning.contains(address)));
     }
     for (Census.Group group : census.groups()) {
       for (Member member : group.row.getMembersList()) {
@@ -68,8 +70,8 @@ final class Plan {
     return Invariants.present(seats.get(member.getNode()), "the node of a member");
   }
 
-  List<Seat> ready() {
-    return seats.values().stream().filter(seat -> seat.ready).toList();
+  List<Seat> working() {
+    return seats.values().stream().filter(seat -> seat.working).toList();
   }
 
   /** Whether replicas are on their way off nodes that cannot keep them. */

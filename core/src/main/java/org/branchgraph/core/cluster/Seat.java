@@ -24,6 +24,9 @@ final class Seat {
   final boolean available;
 
   /** It is available, and not warming up. */
+  final boolean working;
+
+  /** It is working, and has been there for a while, so it may be given more. */
   final boolean ready;
 
   final List<Census.Group> groups = new ArrayList<>();
@@ -37,10 +40,11 @@ final class Seat {
   /** The plan changes its row, which one update can do only once. */
   boolean rowChanged;
 
-  Seat(NodeRow node, @Nullable NodeReport report) {
+  Seat(NodeRow node, @Nullable NodeReport report, boolean returning) {
     this.node = node;
     available = report != null && !report.getDraining() && !node.getRetiring() && !node.getAbsent();
-    ready = available && report != null && !report.getWarming();
+    working = available && report != null && !report.getWarming();
+    ready = working && !returning;
   }
 
   /** Whether the group weighs more for being there than for its work and its data. */

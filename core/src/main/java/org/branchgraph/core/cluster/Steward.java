@@ -36,7 +36,7 @@ final class Steward {
 
   private void round() {
     Census census = survey.census();
-    Plan plan = new Plan(census, lulls.current());
+    Plan plan = new Plan(census, lulls.current(), attendance.returning());
     attendance.take(census, plan);
     Repairs.plan(census, attendance, plan);
     if (census.rules.getBalance()) {

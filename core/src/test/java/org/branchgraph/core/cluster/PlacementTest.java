@@ -77,7 +77,8 @@ class PlacementTest {
     Function<List<NodeReport>, Seat> target =
         reports -> {
           Census census = new Census(view, reports);
-          return new Plan(census, Set.of()).target(Iterables.get(census.groups(), 1), lost, true);
+          return new Plan(census, Set.of(), Set.of())
+              .target(Iterables.get(census.groups(), 1), lost, true);
         };
 
     assertThat(target.apply(all).node.getHost()).isEqualTo(host);
