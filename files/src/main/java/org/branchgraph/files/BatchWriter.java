@@ -1,7 +1,16 @@
 package org.branchgraph.files;
 
+import static org.branchgraph.api.Edit.CREATE_FIELD_NUMBER;
+import static org.branchgraph.api.Edit.LINK_FIELD_NUMBER;
+import static org.branchgraph.api.Edit.PUT_FIELD_NUMBER;
+
 import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.AlreadyExistsException;
@@ -50,7 +60,11 @@ final class BatchWriter {
    */
   void writeEntities(String name, Spool puts, BitSet additions) {
     IntFunction<Edit> hopeful =
-        rank -> additions.get(puts.number(rank)) ? puts.edit(rank) : creation(puts.edit(rank));
+        rank ->
+            edit(
+                additions.get(puts.number(rank)) ? PUT_FIELD_NUMBER : CREATE_FIELD_NUMBER,
+                puts,
+                rank);
     write(
         name,
         puts,
@@ -64,7 +78,7 @@ final class BatchWriter {
           } catch (AlreadyExistsException e) {
             allNew = false;
           }
-          commit(ranks, puts::edit);
+          commit(ranks, rank -> edit(PUT_FIELD_NUMBER, puts, rank));
         });
   }
 
@@ -74,13 +88,17 @@ final class BatchWriter {
         IntStream.range(0, links.size())
             .filter(kept.negate())
             .reduce(0, (sum, link) -> HashCommon.murmurHash3(sum + link + 1));
-    write("links " + hash, links, kept, ranks -> commit(ranks, links::edit));
+    write(
+        "links " + hash,
+        links,
+        kept,
+        ranks -> commit(ranks, rank -> edit(LINK_FIELD_NUMBER, links, rank)));
   }
 
   private void write(String name, Spool spool, IntPredicate kept, Consumer<int[]> commit) {
     Batches.forEach(
         spool.size(),
-        spool::bytes,
+        spool::weight,
         batch -> {
           String mark = name + " from " + batch.from() + " to " + batch.to();
           int[] ranks = batch.numbers().filter(rank -> kept.test(spool.number(rank))).toArray();
@@ -92,12 +110,33 @@ final class BatchWriter {
         });
   }
 
-  private static Edit creation(Edit put) {
-    return Edit.newBuilder().setCreate(put.getPut()).build();
+  /**
+   * As an unknown field, the subject goes onto the wire without being decoded and encoded again.
+   */
+  private static Edit edit(int kind, Spool spool, int rank) {
+    var subject =
+        UnknownFieldSet.Field.newBuilder().addLengthDelimited(spool.subject(rank)).build();
+    return Edit.newBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(kind, subject).build())
+        .build();
   }
 
   private void commit(int[] ranks, IntFunction<Edit> edit) {
-    commit(Arrays.stream(ranks).mapToObj(edit).toList());
+    List<Edit> edits =
+        Arrays.stream(ranks).mapToObj(edit).collect(Collectors.toCollection(ArrayList::new));
+    if (!edits.isEmpty()) {
+      // The client finds the commit's shard, and if need be its outcome, by the first edit.
+      edits.set(0, decoded(edits.getFirst()));
+      commit(edits);
+    }
+  }
+
+  private static Edit decoded(Edit edit) {
+    try {
+      return Edit.parseFrom(edit.toByteString());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(new IOException("a temporary file is damaged", e));
+    }
   }
 
   private void commit(List<Edit> edits) {

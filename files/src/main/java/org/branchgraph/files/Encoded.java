@@ -4,16 +4,19 @@ import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
-import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.IdHash;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.jspecify.annotations.Nullable;
 
-/** A row as an edit, with all that can be worked out without knowing the other rows. */
+/**
+ * A row as an encoded entity or link, with all that can be worked out without knowing the other
+ * rows.
+ */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 sealed interface Encoded {
   HashFunction HASH = Hashing.farmHashFingerprint64();
@@ -22,8 +25,7 @@ sealed interface Encoded {
 
   long line();
 
-  /** The edit is a {@code put}. */
-  record EntityRow(long line, Id id, byte[] edit, long hash) implements Encoded {}
+  record EntityRow(long line, Id id, byte[] bytes, long hash) implements Encoded {}
 
   /** A row that names at most one end. An outlet links to nothing, but is an entity. */
   record LooseEnd(long line, @Nullable Id id) implements Encoded {}
@@ -36,18 +38,24 @@ sealed interface Encoded {
    * @param keyed whether the row gave the key
    */
   record LinkRow(
-      long line, Id source, Id target, Link link, byte[] edit, long name, long props, boolean keyed)
+      long line,
+      Id source,
+      Id target,
+      Link link,
+      byte[] bytes,
+      long name,
+      long props,
+      boolean keyed)
       implements Encoded {
     /**
-     * The edit for a row without a key, if so many said the same before. So parallel links stay
+     * The link for a row without a key, if so many said the same before. So parallel links stay
      * apart, whichever files and imports they come in, and a repeated import finds its own links
      * again, whatever the order of the rows.
      */
     byte[] repeated(int earlier) {
       return earlier == 0
-          ? edit
-          : bytes(
-              Edit.newBuilder().setLink(link.toBuilder().setKey(link.getKey() + "-" + earlier)));
+          ? bytes
+          : checked(link.toBuilder().setKey(link.getKey() + "-" + earlier).build());
     }
   }
 
@@ -60,8 +68,8 @@ sealed interface Encoded {
     }
     var entity = Entity.newBuilder().setId(row.id).addAllProps(row.props).setContent(row.content);
     entity.setType(Objects.requireNonNullElse(row.type, options.type));
-    byte[] edit = bytes(Edit.newBuilder().setPut(entity));
-    return new EntityRow(row.line, Id.of(row.id), edit, IdHash.wide(edit, 0, edit.length));
+    byte[] bytes = checked(entity.build());
+    return new EntityRow(row.line, Id.of(row.id), bytes, IdHash.wide(bytes, 0, bytes.length));
   }
 
   /**
@@ -93,15 +101,14 @@ sealed interface Encoded {
     long name = HashCommon.murmurHash3(source.hash()) + target.hash();
     name = HashCommon.murmurHash3(name) + Id.of(link.getType()).hash();
     name = HashCommon.murmurHash3(name) + Id.of(link.getKey()).hash();
-    byte[] edit = bytes(Edit.newBuilder().setLink(link));
-    return new LinkRow(row.line, source, target, link, edit, name, props, row.key != null);
+    byte[] bytes = checked(link);
+    return new LinkRow(row.line, source, target, link, bytes, name, props, row.key != null);
   }
 
-  private static byte[] bytes(Edit.Builder builder) {
-    Edit edit = builder.build();
-    if (edit.getSerializedSize() > EDIT_BYTES_MAX) {
+  private static byte[] checked(MessageLite subject) {
+    if (subject.getSerializedSize() > EDIT_BYTES_MAX) {
       throw new BadValue("the row is over the limit of 64 MiB; split it");
     }
-    return edit.toByteArray();
+    return subject.toByteArray();
   }
 }

@@ -4,10 +4,12 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -17,8 +19,6 @@ import java.lang.foreign.ValueLayout;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.Arrays;
-import org.branchgraph.api.Edit;
 import org.branchgraph.api.IdHash;
 
 /**
@@ -27,6 +27,7 @@ import org.branchgraph.api.IdHash;
  */
 final class Spool implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int SMALL_BYTES = 256;
 
   private final FileChannel file;
   private final OutputStream out;
@@ -38,6 +39,7 @@ final class Spool implements AutoCloseable {
 
   private MemorySegment mapped = MemorySegment.NULL;
   private long fingerprint;
+  private int largest;
 
   Spool() throws IOException {
     file =
@@ -55,15 +57,16 @@ final class Spool implements AutoCloseable {
     return fingerprint;
   }
 
-  void add(byte[] edit, int place) {
+  void add(byte[] subject, int place) {
     try {
-      out.write(edit);
+      out.write(subject);
     } catch (IOException e) {
       throw unwritable(e);
     }
-    offsets.add(offsets.topLong() + edit.length);
+    largest = Math.max(largest, subject.length);
+    offsets.add(offsets.topLong() + subject.length);
     order.add((long) place << Integer.SIZE | order.size());
-    fingerprint = HashCommon.murmurHash3(fingerprint) + IdHash.wide(edit, 0, edit.length);
+    fingerprint = HashCommon.murmurHash3(fingerprint) + IdHash.wide(subject, 0, subject.length);
   }
 
   /** Ends the adding, and sorts the edits by place. Any thread may read them afterwards. */
@@ -74,7 +77,7 @@ final class Spool implements AutoCloseable {
     } catch (IOException e) {
       throw unwritable(e);
     }
-    Arrays.parallelSort(order.elements(), 0, order.size());
+    LongArrays.radixSort(order.elements(), 0, order.size());
   }
 
   /** How many edits were added before the one that has this rank by place. */
@@ -82,19 +85,21 @@ final class Spool implements AutoCloseable {
     return (int) order.getLong(rank);
   }
 
-  int bytes(int rank) {
-    return (int) (offsets.getLong(number(rank) + 1) - offsets.getLong(number(rank)));
+  /** At least the edit's size. Where all are small, looking each up would be wasted. */
+  int weight(int rank) {
+    return largest <= SMALL_BYTES ? largest : bytes(rank);
   }
 
-  Edit edit(int rank) {
+  /** The entity or link of an edit, still encoded. */
+  ByteString subject(int rank) {
     var bytes = new byte[bytes(rank)];
     MemorySegment.copy(
         mapped, ValueLayout.JAVA_BYTE, offsets.getLong(number(rank)), bytes, 0, bytes.length);
-    try {
-      return Edit.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(new IOException("a temporary file is damaged", e));
-    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private int bytes(int rank) {
+    return (int) (offsets.getLong(number(rank) + 1) - offsets.getLong(number(rank)));
   }
 
   @Override

@@ -135,15 +135,15 @@ final class Staging implements AutoCloseable {
     fileOf.set(number, files.size() - 1);
     lineOf.set(number, row.line());
     rowHashOf.set(number, row.hash());
-    entities.getLast().add(row.edit(), row.id().place());
+    entities.getLast().add(row.bytes(), row.id().place());
   }
 
   private void addLink(LinkRow row) {
     int source = mention(row.source(), row.line());
     int target = mention(row.target(), row.line());
     if (!row.keyed() || isFirstWithKey(row)) {
-      byte[] edit = row.keyed() ? row.edit() : row.repeated(repeats.addTo(row.name(), 1));
-      links.add(edit, Id.placeOfLink(row.source(), row.target()));
+      byte[] link = row.keyed() ? row.bytes() : row.repeated(repeats.addTo(row.name(), 1));
+      links.add(link, Id.placeOfLink(row.source(), row.target()));
       outline.addLink(source, target);
     }
   }

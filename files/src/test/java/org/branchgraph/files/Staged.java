@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,8 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 
@@ -19,20 +18,25 @@ record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes
     try (var staging = new Staging(options)) {
       staging.read(new Progress(staged.notes::add));
       for (Spool file : staging.entities) {
-        edits(file)
-            .forEach(edit -> staged.entities.put(edit.getPut().getId(), Entity.of(edit.getPut())));
+        for (ByteString subject : subjects(file)) {
+          Entity entity = Entity.of(org.branchgraph.api.Entity.parseFrom(subject));
+          staged.entities.put(entity.id(), entity);
+        }
       }
-      edits(staging.links).forEach(edit -> staged.links.add(Link.of(edit.getLink())));
+      for (ByteString subject : subjects(staging.links)) {
+        staged.links.add(Link.of(org.branchgraph.api.Link.parseFrom(subject)));
+      }
     }
     return staged;
   }
 
   /** In the order of their rows. */
-  private static Stream<Edit> edits(Spool spool) {
+  private static List<ByteString> subjects(Spool spool) {
     return IntStream.range(0, spool.size())
         .boxed()
         .sorted(Comparator.comparing(spool::number))
-        .map(spool::edit);
+        .map(spool::subject)
+        .toList();
   }
 
   Map<String, Object> props(String id) {
