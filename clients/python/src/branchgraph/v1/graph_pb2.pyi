@@ -43,12 +43,14 @@ class Link(_message.Message):
     def __init__(self, source: _Optional[str] = ..., type: _Optional[str] = ..., target: _Optional[str] = ..., key: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ...) -> None: ...
 
 class Problem(_message.Message):
-    __slots__ = ["code", "message"]
+    __slots__ = ["code", "message", "overloaded"]
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ...) -> None: ...
+    overloaded: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., overloaded: bool = ...) -> None: ...
 
 class Prop(_message.Message):
     __slots__ = ["name", "value"]

@@ -80,6 +80,12 @@ final class Attempts {
     return deadline - now > RESERVE;
   }
 
+  /** Has the same node tried again after a pause, and returns whether there is time for that. */
+  boolean postponed() {
+    failures += 2;
+    return deadline - System.nanoTime() > RESERVE;
+  }
+
   /** Completes when the next attempt may start. The first change of node is immediate. */
   CompletableFuture<Boolean> pause() {
     return failures <= 1 ? CompletableFuture.completedFuture(true) : Futures.backoff(failures);

@@ -249,7 +249,14 @@ final class Conversation {
           ended();
           BranchgraphException error = BranchgraphException.of(answer.problem);
           ErrorCode code = error.code();
-          settle(error, code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL);
+          if (answer.problem.getOverloaded()
+              && node.address().equals(route.nodeFor(firstEntity()))) {
+            // Any other node would have to ask this one, or read from its store, and so deepen the
+            // overload.
+            retryOrFail(error, attempts.postponed());
+          } else {
+            settle(error, code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL);
+          }
           return;
         }
         if (last) {
@@ -279,6 +286,7 @@ final class Conversation {
         } else if (error instanceof OutcomeUnknownException) {
           // Whatever the node was unsure of, none of the user's edits were at stake.
           retryOrFail(new UnavailableException(String.valueOf(error.getMessage())), false);
+
         } else {
           retryOrFail(error, error instanceof UnavailableException && attempts.failed(node));
         }

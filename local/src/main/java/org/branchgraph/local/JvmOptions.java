@@ -53,9 +53,14 @@ final class JvmOptions {
     options.addAll(crowded ? FRUGAL : brisk(cores, spec.nodes()));
     if (!crowded && heapMib >= HUGE_PAGES_FROM_MIB) {
       options.add("-XX:+UseTransparentHugePages");
+      // A heap that has shrunk is marked again and again, for each large array.
+      options.add("-XX:MaxHeapFreeRatio=100");
     }
     // Unlike -Xms, a percentage gives way to a smaller -Xmx among the caller's options.
-    double firstHeapPercent = 100.0 * (crowded ? 32 : heapMib / 8) / memoryMib();
+    double firstHeapPercent =
+        100.0
+            * (crowded ? 32 : heapMib >= HUGE_PAGES_FROM_MIB ? heapMib / 2 : heapMib / 8)
+            / memoryMib();
     options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", firstHeapPercent));
     if (spec.jvmOptions().stream().anyMatch(JvmOptions::choosesCollector)) {
       options.removeIf(JvmOptions::choosesCollector);

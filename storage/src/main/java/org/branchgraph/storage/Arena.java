@@ -56,6 +56,15 @@ final class Arena {
     return size;
   }
 
+  /** Nobody may be reading. */
+  void clear() {
+    for (int chain = 0; chain <= chains; chain++) {
+      newest.setPlain(chain, 0);
+    }
+    next = null;
+    size = 0;
+  }
+
   boolean hasRoom(int changes, int changeBytes) {
     return changes <= prefixes.length - size && changeBytes <= bytes.length - offsets[size];
   }

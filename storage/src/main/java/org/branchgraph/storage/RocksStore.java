@@ -186,7 +186,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /**
    * A blob file mixes the content of all shards, and goes only when the last of it is dead or has
-   * moved. Compactions move only the oldest files' blobs, so once much is dead this moves them all.
+   * moved. Compactions move no blobs, so once much is dead this moves them all.
    */
   private synchronized void repackBlobs() {
     ColumnFamilyHandle family = family(Column.CONTENT);
@@ -196,7 +196,7 @@ public final class RocksStore implements Store, AutoCloseable {
       try {
         compact(Column.CONTENT, null, null);
       } finally {
-        moveOldestBlobs(Tuning.MOVING_BLOBS_SHARE);
+        moveOldestBlobs(0);
       }
     }
   }

@@ -24,9 +24,6 @@ final class Tuning implements AutoCloseable {
   /** In the order of their families. RocksDB demands a default family, which serves as META. */
   static final List<Column> COLUMNS = List.of(Column.META, Column.GRAPH, Column.CONTENT);
 
-  /** Compactions rewrite the live blobs of this share of the blob files, the oldest. */
-  static final double MOVING_BLOBS_SHARE = 0.25;
-
   static final double DEAD_BLOBS_SHARE_MAX = 0.35;
 
   private static final int POSITION_BYTES = Long.BYTES;
@@ -108,8 +105,8 @@ final class Tuning implements AutoCloseable {
                   .setBlobFileSize(64 * MIB)
                   .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                   .setEnableBlobGarbageCollection(true)
-                  .setBlobGarbageCollectionAgeCutoff(MOVING_BLOBS_SHARE)
-                  .setBlobGarbageCollectionForceThreshold(0.5));
+                  // Ordinary compactions would copy old content again and again, dead or not.
+                  .setBlobGarbageCollectionAgeCutoff(0));
     };
   }
 

@@ -3,6 +3,8 @@ package org.branchgraph.storage;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.core.store.Batch;
@@ -19,18 +21,19 @@ final class WriteBuffer implements AutoCloseable {
   private static final long DRAIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** RocksDB has every change before this one. */
-  private record Mark(Arena arena, int index, long bypasses) {}
+  private record Mark(Arena arena, int index) {}
 
   private final BatchEncoder encoder;
   private final int arenaBytes;
   private final Consumer<byte[]> database;
   private final Object draining = new Object();
+  private final ReadWriteLock readers = new ReentrantReadWriteLock();
   private final Thread drainer;
   private volatile Mark drained;
   private volatile boolean closed;
   private Arena open;
 
-  /** Made ahead, since that takes milliseconds. */
+  /** Used again, since new ones would keep the garbage collector marking. */
   private volatile @Nullable Arena spare;
 
   /**
@@ -41,7 +44,7 @@ final class WriteBuffer implements AutoCloseable {
     this.arenaBytes = arenaBytes;
     this.database = database;
     open = new Arena(encoder, arenaBytes);
-    drained = new Mark(open, 0, 0);
+    drained = new Mark(open, 0);
     drainer = Thread.ofPlatform().name("store-writer").daemon().start(this::drainUntilClosed);
   }
 
@@ -78,8 +81,8 @@ final class WriteBuffer implements AutoCloseable {
     byte[] encoded = encoder.encode(batch);
     synchronized (draining) {
       drain();
-      Mark mark = drained;
-      drained = new Mark(mark.arena(), mark.index(), mark.bypasses() + 1);
+      // They would lay older changes over this batch.
+      awaitEarlierReaders();
       database.accept(encoded);
     }
   }
@@ -97,7 +100,10 @@ final class WriteBuffer implements AutoCloseable {
     Arena next = arena.next;
     if (next != null) {
       drainTo(arena.size());
-      drained = new Mark(next, 0, drained.bypasses());
+      drained = new Mark(next, 0);
+      awaitEarlierReaders();
+      arena.clear();
+      spare = arena;
     }
     return next != null;
   }
@@ -106,21 +112,21 @@ final class WriteBuffer implements AutoCloseable {
     Mark mark = drained;
     if (index > mark.index()) {
       database.accept(mark.arena().sorted(mark.index(), index));
-      drained = new Mark(mark.arena(), index, mark.bypasses());
+      drained = new Mark(mark.arena(), index);
     }
+  }
+
+  private void awaitEarlierReaders() {
+    readers.writeLock().lock();
+    readers.writeLock().unlock();
   }
 
   private void drainUntilClosed() {
     while (!closed) {
-      boolean isBusy;
       synchronized (draining) {
-        isBusy = drainCompleteArena();
-        if (!isBusy) {
+        if (!drainCompleteArena()) {
           drain();
         }
-      }
-      if (spare == null && isBusy) {
-        spare = new Arena(encoder, arenaBytes);
       }
       LockSupport.parkNanos(DRAIN_PERIOD_NANOS);
     }
@@ -128,10 +134,17 @@ final class WriteBuffer implements AutoCloseable {
 
   /** The stored cursor's range, with the changes that are still here. */
   Cursor scan(KeyRange range, Supplier<Cursor> opener) {
-    Mark from = drained;
-    Cursor stored = opener.get();
-    // In this order, the overlay reaches from before the cursor's state to after it.
-    Overlay overlay = overlay(range, from);
+    Overlay overlay = new Overlay(range);
+    Cursor stored;
+    readers.readLock().lock();
+    try {
+      // In this order, the overlay reaches from before the cursor's state to after it.
+      Mark from = drained;
+      stored = opener.get();
+      find(overlay, from.arena(), from.index());
+    } finally {
+      readers.readLock().unlock();
+    }
     if (overlay.isComplete()) {
       return overlay.over(stored);
     }
@@ -142,22 +155,20 @@ final class WriteBuffer implements AutoCloseable {
 
   /** The value of the one key in the range. */
   byte @Nullable [] get(KeyRange range, Supplier<byte @Nullable []> stored) {
-    Overlay overlay = overlay(range, drained);
+    Overlay overlay = new Overlay(range);
+    readers.readLock().lock();
+    try {
+      Mark from = drained;
+      find(overlay, from.arena(), from.index());
+    } finally {
+      readers.readLock().unlock();
+    }
     if (!overlay.isComplete()) {
       drain();
     } else if (!overlay.isEmpty()) {
       return overlay.onlyValue();
     }
     return stored.get();
-  }
-
-  private Overlay overlay(KeyRange range, Mark from) {
-    Overlay overlay = new Overlay(range);
-    find(overlay, from.arena(), from.index());
-    if (drained.bypasses() != from.bypasses()) {
-      overlay.giveUp();
-    }
-    return overlay;
   }
 
   private static void find(Overlay overlay, Arena arena, int from) {

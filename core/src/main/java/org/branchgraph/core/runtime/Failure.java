@@ -26,7 +26,9 @@ public final class Failure extends RuntimeException {
     /** Nothing was done: an older transaction holds a lock. */
     LOCKED(ErrorCode.UNAVAILABLE),
     /** The request may or may not have taken effect. */
-    NO_REPLY(ErrorCode.UNAVAILABLE);
+    NO_REPLY(ErrorCode.UNAVAILABLE),
+    /** Nothing was done: too much is waiting already. */
+    OVERLOADED(ErrorCode.UNAVAILABLE);
 
     private final ErrorCode code;
 
@@ -64,6 +66,10 @@ public final class Failure extends RuntimeException {
 
   /** What a client is told. */
   public Problem toProblem() {
-    return Problem.newBuilder().setCode(kind.code).setMessage(reason).build();
+    return Problem.newBuilder()
+        .setCode(kind.code)
+        .setMessage(reason)
+        .setOverloaded(kind == Kind.OVERLOADED)
+        .build();
   }
 }

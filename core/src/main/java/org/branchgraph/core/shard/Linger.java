@@ -14,10 +14,8 @@ final class Linger {
   private static final long MILLI = 1_000_000;
   private static final long WINDOW_NANOS = 100 * MILLI;
 
-  /** From so many commands under way on average, the beat is 1, 2 and 4 ms. */
-  private static final int[] THRESHOLDS = {
-    Integer.getInteger("l1", 5), Integer.getInteger("l2", 20), Integer.getInteger("l4", 45)
-  };
+  /** From so many commands under way on average, the beat is 1, 2, 4 and 8 ms. */
+  private static final int[] THRESHOLDS = {5, 14, 25, 48};
 
   private final Lane lane;
   private long windowBeganNanos;

@@ -8,6 +8,7 @@ import java.util.Queue;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
@@ -102,7 +103,7 @@ final class Proposer {
     // Stamped by a clock that stood still while the node was down, a commit would be born old.
     wall.requireAgreed();
     if (open.getCommandsCount() >= WAITING_COMMANDS_MAX || openBytes >= WAITING_BYTES_MAX) {
-      throw UNAVAILABLE.because("shard " + issuer + " is overloaded; try again later");
+      throw Failure.Kind.OVERLOADED.because("shard " + issuer + " is overloaded; try again later");
     }
   }
 

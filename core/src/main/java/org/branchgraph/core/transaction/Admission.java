@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 
 /** Bounds what clients can make one lane hold, and refuses the excess before any work is done. */
 final class Admission {
@@ -31,7 +32,7 @@ final class Admission {
 
   void requireRoom() {
     if (requests > REQUESTS_MAX || transactions >= TRANSACTIONS_MAX) {
-      throw UNAVAILABLE.because("this node is overloaded; try again later");
+      throw Failure.Kind.OVERLOADED.because("this node is overloaded; try again later");
     }
   }
 
