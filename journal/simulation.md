@@ -33,7 +33,7 @@ The model test and the staged races passed on the core's first run. The campaign
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A real stamp was refused as lying in the future. | A restarted node that had heard no other clock went on from its last time. | It answers `Unavailable` until its clock is agreed. |
-| A stamp expired at once. | The same stale clock gave it. Commits would have been born old too. | No commit or fork on such a node. |
+| A stamp expired at once. | The same stale clock gave it. Commits would have been born old too. | No commit, fork or long job on such a node. |
 | A shard's stamps ran tens of seconds ahead. | By reading the code: a wiped node's wild clock could set the fence floor before it was corrected. | The floor waits for an agreed clock. |
 | After a restart a weak read missed commits from more than 5 s before. | It dropped back to a store that the log had not replayed yet. | A replaying replica offers no fallback. |
 | An open weak transaction got `Expired`. | It dropped back below another replica's horizon. | `Unavailable`; and it never drops below a horizon that it has read above. |

@@ -83,6 +83,7 @@ public final class Views {
    * that has closed it has applied all that their shards had logged.
    */
   public long barrier(List<Branch> branches, Deadline deadline) {
+    clock.requireAgreed();
     return barriers.close(branches, 1, deadline);
   }
 

@@ -9,6 +9,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 
 class ClockTest {
@@ -65,6 +66,26 @@ class ClockTest {
           long stamp = cluster.client().branch("main").write(tx -> tx.set("root", Map.of("a", 1)));
           assertThat(Stamps.toUnixMicros(stamp) - world.unixMicros())
               .isBetween(-100_000L, 5_000_000L);
+        });
+  }
+
+  @Test
+  void aNodeThatDoesNotKnowTheTimeHandsOutNoStampThatIsBornOld() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(1));
+          SimBranch main = cluster.client().branch("main");
+          world.sleep(3000);
+          cluster.node(0).host().store().flush();
+          cluster.node(0).crash();
+          world.sleep(HOURS_OFF);
+          cluster.replication().hold(0, cluster.node(0).address());
+          cluster.node(0).start();
+          world.lane().schedule(4000, cluster.replication()::releaseAll);
+
+          long stamp = main.latestStamp();
+          assertThat(world.unixMicros() - Stamps.toUnixMicros(stamp)).isLessThan(1_000_000);
         });
   }
 
