@@ -18,6 +18,11 @@ final class LayerHead {
 
   private static final int SLOT_BYTES = 32;
 
+  /** An edit walks the whole row, so many in a run cost more than reading a large one again. */
+  private static final int LARGE_ROW_BYTES = 32 << 10;
+
+  private static final int UNREAD_EDITS_MAX = 64;
+
   /** The store may have records that are not in memory. */
   private static final byte[] UNLOADED = {};
 
@@ -31,6 +36,7 @@ final class LayerHead {
   private boolean surveying = true;
   private boolean complete;
   private long bytes;
+  private int unreadEdits;
 
   LayerHead(Store store, int layer, Side side) {
     this.store = store;
@@ -45,6 +51,7 @@ final class LayerHead {
   /** The row at a hash, read from the store if need be; null if it is too large to keep. */
   @SuppressWarnings("ReferenceEquality") // The markers differ only in identity.
   byte @Nullable [] row(int hash) {
+    unreadEdits = 0;
     byte[] row = known(hash);
     if (row == UNLOADED) {
       row = load(hash);
@@ -54,7 +61,7 @@ final class LayerHead {
   }
 
   void put(int hash, byte[] key, byte[] value) {
-    byte[] row = known(hash);
+    byte[] row = toEdit(hash);
     if (row.length > 0) {
       boolean fits = row.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
       set(hash, fits ? Row.with(row, key, value) : TOO_LARGE);
@@ -73,7 +80,7 @@ final class LayerHead {
   }
 
   void delete(int hash, byte[] key) {
-    byte[] row = known(hash);
+    byte[] row = toEdit(hash);
     if (row.length > 0 && Row.has(row, key)) {
       set(hash, UNLOADED);
     }
@@ -109,6 +116,16 @@ final class LayerHead {
     rows.trim();
     bytes = 0;
     endSurvey(false);
+  }
+
+  private byte[] toEdit(int hash) {
+    byte[] row = known(hash);
+    if (row.length > LARGE_ROW_BYTES && ++unreadEdits > UNREAD_EDITS_MAX) {
+      unreadEdits = 0;
+      set(hash, UNLOADED);
+      return UNLOADED;
+    }
+    return row;
   }
 
   private byte[] known(int hash) {
