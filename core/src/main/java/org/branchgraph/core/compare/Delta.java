@@ -202,7 +202,8 @@ public final class Delta {
   private Side side(Stretch stretch, Span span, int limit, Deadline deadline) {
     ReadRequest.Builder request = stretch.layer().request(List.of(span), limit, false);
     long since = stretch.since();
-    Page page = read(gateway, request.setSince(since).setSuperseded(since != 0).build(), deadline);
+    ReadRequest asked = request.setSince(since).setSuperseded(since != 0).build();
+    Page page = lookups.inTurn(() -> read(gateway, asked, deadline));
     if (since == 0) {
       return new Side(page, Page.getDefaultInstance());
     }

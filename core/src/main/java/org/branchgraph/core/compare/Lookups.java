@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Page;
@@ -17,6 +18,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
@@ -30,11 +32,14 @@ public final class Lookups {
   private static final int SPANS_PER_REQUEST = 1000;
   private static final int REQUESTS_AT_ONCE = 3;
 
+  private static final int TURNS_AT_ONCE = 8;
+
   private record Wanted(List<ByteString> keys, Deadline deadline) {}
 
   private record Found(JointKeys keys, List<@Nullable ByteString> values) {}
 
   private final Gateway gateway;
+  private final Gate turns = new Gate(TURNS_AT_ONCE, Integer.MAX_VALUE);
   private final Map<View, Batcher<Wanted, Found>> joint = new HashMap<>();
 
   public Lookups(Gateway gateway) {
@@ -56,6 +61,14 @@ public final class Lookups {
             .submit(new Wanted(keys, deadline))
             .await();
     return found.keys().pick(keys, found.values());
+  }
+
+  /**
+   * For the other requests of the fibers that share these look-ups. Sent all at once, they would
+   * wait at the shards for so long that they were taken for lost, and sent again.
+   */
+  public <T> T inTurn(Supplier<T> request) {
+    return turns.pass(request);
   }
 
   private Found find(View view, List<Wanted> all) {

@@ -77,8 +77,9 @@ final class RunWriter {
   ChunkReceipt write(Span span, Cargo cargo, Deadline deadline) {
     List<Version> records = cargo.getRecordsList();
     if (!records.isEmpty()) {
-      long settled = writer.put(records, deadline);
-      List<Trail> held = withBases(readBack(span, records, settled, deadline), deadline);
+      List<Trail> written =
+          lookups.inTurn(() -> readBack(span, records, writer.put(records, deadline), deadline));
+      List<Trail> held = withBases(written, deadline);
       List<Trail.HashStep> steps = gateway.lane().offload(() -> Trail.hashSteps(held)).await();
       if (!Lists.transform(steps, step -> step.amount().toBytes())
           .equals(cargo.getHashStepsList())) {
@@ -86,7 +87,7 @@ final class RunWriter {
       }
       List<Trail.HashStep> whole =
           steps.stream().filter(step -> !isCut(span, step.last().key())).toList();
-      writer.put(hashes(whole), deadline);
+      lookups.inTurn(() -> writer.put(hashes(whole), deadline));
     }
     return ChunkReceipt.newBuilder()
         .setSpan(span)
