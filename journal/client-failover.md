@@ -51,3 +51,8 @@ Against three stubs at 200,000 operations a second, a killed stub cost a gap of 
 calls caused pauses of up to 300 ms in the client, which then took its own backlog for the cluster's. Now the Java
 client sends new work elsewhere once a ping is 150 ms overdue, and still waits the full second before it gives up
 on what it has sent. The gap was then 1.0 s, with 3,300 refusals (one run each, beside other load).
+
+A call that fails slowly makes the client shun its node for 5 s, in case that is cut off. But two nodes that carry
+the load of three fail some calls slowly too, and shunning one has the other pass all its work on. The Java client
+now shuns no node that has acknowledged a write in the last half second. With a node killed at 45,000 commits/s the
+longest gap was 3.4 s before and 1.5 s after (one run each, beside other load).

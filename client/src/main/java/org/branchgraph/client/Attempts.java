@@ -73,8 +73,11 @@ final class Attempts {
     failures++;
     failedNode = nodes.named(node.address());
     if (now - startedAt > SLOW) {
-      node.shun();
-      failedNode.shun();
+      // One that still commits is only busy, and the others would have to pass its work on to it.
+      if (!node.hasCommittedSince(now - SLOW)) {
+        node.shun();
+        failedNode.shun();
+      }
       slowFailures++;
     }
     return deadline - now > RESERVE;

@@ -259,6 +259,9 @@ final class Conversation {
           }
           return;
         }
+        if (writes(request)) {
+          node.committed();
+        }
         if (last) {
           snapshot = answer.snapshot != 0 ? answer.snapshot : snapshot;
           succeed(answer);

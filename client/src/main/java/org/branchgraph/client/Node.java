@@ -48,6 +48,7 @@ final class Node {
   private volatile boolean failedBefore;
   private volatile long openedAt;
   private volatile long shunnedUntil = System.nanoTime();
+  private volatile long committedAt = System.nanoTime() - SHUN_TIME;
   private @Nullable ManagedChannel channel;
 
   Node(Nodes nodes, String address, int lane, Config config, Loop loop) {
@@ -121,6 +122,15 @@ final class Node {
   /** Prefers other nodes for a while: this one answers, but may be cut off from the majority. */
   void shun() {
     shunnedUntil = System.nanoTime() + SHUN_TIME;
+  }
+
+  /** Notes that it has acknowledged a write, and so reaches a majority. */
+  void committed() {
+    committedAt = System.nanoTime();
+  }
+
+  boolean hasCommittedSince(long nanos) {
+    return committedAt - nanos > 0;
   }
 
   boolean hasAlternative() {
