@@ -52,11 +52,11 @@ final class Heads {
     nextSurveyTurnNanos = lane.nanos();
   }
 
-  /**
-   * The span's records above one stamp, up to the limit; null if the present ones are not what
-   * counts at the other stamp.
-   */
-  @Nullable Page page(int layer, Span span, long since, long stamp, int limit) {
+  /** The present versions of some records. None is above the stamp, though all may be below. */
+  record Present(Page page, long newest) {}
+
+  /** The span's records above the stamp, up to the limit; null if they are not kept here. */
+  @Nullable Present read(int layer, Span span, long since, int limit) {
     if (!Spans.isWithinEntity(span)) {
       return null;
     }
@@ -65,17 +65,19 @@ final class Heads {
     int hash = (int) Keys.hash(span.getFrom());
     int parts = Spans.parts(span);
     Page page = Pages.EMPTY;
+    long newest = 0;
     for (int i = 0; i < SIDES.length && page.getResume().isEmpty(); i++) {
       byte[] row = (parts & SIDES[i].parts()) == 0 ? Row.EMPTY : sides[i].row(hash);
-      if (row == null || Row.newest(row) > stamp) {
+      if (row == null) {
         return null;
       } else if (Row.newest(row) > since) {
         Page all = Row.page(row, span);
         Page recent = since == 0 ? all : Pages.retain(all, record -> record.stamp() > since);
         page = Pages.join(page, Pages.cut(recent, limit - page.getCount()));
+        newest = Math.max(newest, Row.newest(row));
       }
     }
-    return page;
+    return new Present(page, newest);
   }
 
   /** To be told of everything that the replica writes. */

@@ -25,6 +25,9 @@ final class LayerScan {
   /** Of the versions above the stamp, so many are looked at to see how long a read stays valid. */
   private static final int LATER_VERSIONS_MAX = 3;
 
+  /** With more records to look up one by one, a scan of the span is cheaper. */
+  private static final int REWOUND_MAX = 16;
+
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
   private static final int VERSION_OVERHEAD_BYTES = 200;
@@ -112,29 +115,47 @@ final class LayerScan {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
     Leader leader = usesCache ? replica.leader() : null;
-    Page cached =
+    Heads.Present present =
         leader == null
             ? null
-            : leader.heads.page(request.getLayer(), span, request.getSince(), stamp, room());
-    if (cached == null) {
+            : leader.heads.read(request.getLayer(), span, request.getSince(), room());
+    if (present == null || (present.newest() > stamp && newer(present.page()) > REWOUND_MAX)) {
       return readStore(span);
     }
-    Page page = request.getContent() ? withContent(cached) : cached;
+    boolean asItIs = present.newest() <= stamp && !request.getContent();
+    Page page = asItIs ? present.page() : completed(present.page());
     visited += page.getCount();
     bytes += page.getRecords().size();
     return page;
   }
 
-  private Page withContent(Page cached) {
-    PageWriter page = new PageWriter();
-    for (PageCursor record = PageCursor.of(cached); record.valid(); record.next()) {
-      if (record.isLive() && record.part() == Part.CONTENT) {
+  private int newer(Page page) {
+    int count = 0;
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      count += record.stamp() > stamp ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Takes from the store only the content, and what the records above the stamp have replaced. */
+  private Page completed(Page present) {
+    PageWriter page = new PageWriter(present.getRecords().size());
+    for (PageCursor record = PageCursor.of(present); record.valid(); record.next()) {
+      if (record.stamp() > stamp) {
+        rewind(record.key(), page);
+      } else if (request.getContent() && record.isLive() && record.part() == Part.CONTENT) {
         addWithContent(page, record.key(), record.stamp(), record.value());
       } else {
         page.add(record);
       }
     }
-    return page.build(cached.getResume());
+    return page.build(present.getResume());
+  }
+
+  private void rewind(ByteString key, PageWriter page) {
+    try (Cursor cursor = replica.store.scan(Spans.stored(request.getLayer(), Spans.of(key)))) {
+      readRecord(cursor, cursor.key(), page);
+    }
   }
 
   private Page readStore(Span span) {

@@ -8,7 +8,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final long LOCK_WAIT_MILLIS = 2000;
-  static final Comparator<Claim> OLDEST_FIRST =
-      Comparator.comparingLong(Claim::getAge).thenComparingLong(Claim::getOwner);
 
   final Proposer proposer;
   final Reservations reservations;
@@ -105,7 +102,8 @@ final class Leader {
     Claim mine = request.getClaim();
     return request.getParticipantsCount() > 0
         && locks.clashing(
-                footprint, hold -> hold.claim != null && OLDEST_FIRST.compare(hold.claim, mine) < 0)
+                footprint,
+                hold -> hold.claim != null && Claims.OLDEST_FIRST.compare(hold.claim, mine) < 0)
             != null;
   }
 

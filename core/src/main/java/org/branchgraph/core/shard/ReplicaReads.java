@@ -5,8 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -15,6 +16,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a replica's reads. It answers at a stamp only when nothing more can commit below it. */
 final class ReplicaReads {
@@ -40,7 +42,15 @@ final class ReplicaReads {
       stamp = Math.max(stamp, replica.state.progress().getClosed());
       settled = stamp;
     } else if (request.getFreshness() == Freshness.LATEST) {
-      settled = Math.max(stamp, latest(request));
+      Leader leader = replica.requireLeader();
+      if (request.getConfirm()) {
+        leader.proposer.nextEntry().await();
+      }
+      Contention contention = request.hasClaim() ? takeTurns(leader, request) : null;
+      if (contention != null) {
+        return ReadReply.newBuilder().setContention(contention).build();
+      }
+      settled = Math.max(stamp, latest(leader, layer));
       stamp = stamp == 0 ? settled : stamp;
     }
     awaitSettled(layer, spans, settled);
@@ -105,48 +115,71 @@ final class ReplicaReads {
   }
 
   /** A stamp at or above every commit and prepare that this shard has acknowledged. */
-  private long latest(ReadRequest request) {
-    Leader leader = replica.requireLeader();
-    if (request.getConfirm()) {
-      leader.proposer.nextEntry().await();
-    }
-    if (request.hasClaim() && request.getSpansCount() <= RESERVED_ENTITIES_MAX) {
-      reserve(leader, request);
-    }
+  private long latest(Leader leader, int layer) {
     leader.requireLeading();
-    replica.requireLive(request.getLayer());
+    replica.requireLive(layer);
     return leader.proposer.now();
   }
 
-  private void reserve(Leader leader, ReadRequest request) {
-    List<Span> spans =
-        request.getSpansList().stream()
-            .filter(Spans::isWithinEntity)
-            .sorted(Comparator.comparing(Span::getFrom, Spans.ORDER))
-            .toList();
-    Deadline patience = replica.lane.deadline(WAIT_MILLIS);
-    for (Span span : spans) {
-      long position = Keys.position(request.getLayer(), span.getFrom());
-      boolean busy = isBusy(leader, request.getLayer(), span, position);
-      Claim claim =
-          tookTurn ? request.getClaim().toBuilder().setHolding(true).build() : request.getClaim();
-      if (leader.reservations.reserve(position, claim, busy)) {
-        tookTurn = true;
-        // Writers may be waiting behind these locks; reading before them would be in vain.
-        for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
-          hold.released.await(patience, "a lock");
+  Stamped queue(TurnRequest request) {
+    Leader leader = replica.requireLeader();
+    long position = Keys.position(request.getLayer(), request.getReads().getSpans(0).getFrom());
+    replica.requireHolds(position);
+    leader.reservations.await(position, request.getClaim());
+    awaitWrites(leader, position, request.getClaim());
+    return Stamped.newBuilder().setStamp(latest(leader, request.getLayer())).build();
+  }
+
+  /** Takes all the turns that the read needs, or none. */
+  private @Nullable Contention takeTurns(Leader leader, ReadRequest request) {
+    if (request.getSpansCount() > RESERVED_ENTITIES_MAX) {
+      return null;
+    }
+    int layer = request.getLayer();
+    Claim claim = request.getClaim();
+    LongList wanted = new LongArrayList();
+    for (Span span : request.getSpansList()) {
+      if (Spans.isWithinEntity(span)) {
+        long position = Keys.position(layer, span.getFrom());
+        // Before any look at the cache, which must hold only this shard's rows.
+        replica.requireHolds(position);
+        Claim holder = leader.reservations.holder(position);
+        if (holder != null && holder.getOwner() != claim.getOwner()) {
+          return Contention.newBuilder().setSpan(span).setHolder(holder).build();
+        } else if (holder != null
+            || claim.getRetries() != 0
+            || isBusy(leader, layer, span, position)) {
+          wanted.add(position);
         }
       }
     }
+    tookTurn = !wanted.isEmpty();
+    wanted.forEach(position -> leader.reservations.take(position, claim));
+    wanted.forEach(position -> awaitWrites(leader, position, claim));
+    return null;
+  }
+
+  /** Writers may be waiting behind these locks; reading before them would be in vain. */
+  private void awaitWrites(Leader leader, long position, Claim claim) {
+    Deadline patience = replica.lane.deadline(WAIT_MILLIS);
+    for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
+      hold.released.await(patience, "a lock");
+    }
+    leader.reservations.renew(position, claim);
   }
 
   /** An entity that was just written will probably be written again before the reader commits. */
   private boolean isBusy(Leader leader, int layer, Span span, long position) {
-    return replica.locks.at(position).stream()
-            .anyMatch(hold -> hold.footprint.writesOwnedAt(position))
-        || ((Spans.parts(span) & Side.STATE.parts()) != 0
-            && leader.heads.page(layer, span, Long.MAX_VALUE, leader.proposer.now() - RECENTLY, 0)
-                == null);
+    for (Locks.Hold hold : replica.locks.at(position)) {
+      if (hold.footprint.writesOwnedAt(position)) {
+        return true;
+      }
+    }
+    if ((Spans.parts(span) & Side.STATE.parts()) == 0) {
+      return false;
+    }
+    Heads.Present recent = leader.heads.read(layer, span, leader.proposer.now() - RECENTLY, 1);
+    return recent == null || recent.newest() != 0;
   }
 
   /** Waits until the store holds every version of the spans that there will be up to the stamp. */

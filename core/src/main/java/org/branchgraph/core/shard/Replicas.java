@@ -74,6 +74,7 @@ public final class Replicas {
           get(shard).requireLeader().reservations.release(read, release.getClaim());
           return Empty.getDefaultInstance();
         });
+    rpc.serve(ShardCalls.QUEUE, (shard, request) -> new ReplicaReads(get(shard)).queue(request));
     rpc.serve(
         ShardCalls.REFRESH,
         (shard, request) -> {

@@ -6,9 +6,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,31 @@ final class Reservations {
 
   private static final long ABSENCE_NANOS_MAX = 2_000_000_000;
 
-  private record Turn(Claim claim, long beganNanos, Promise<Done> ended) {}
+  /** However often its owner reads again, a turn lasts at most so many of its lengths. */
+  private static final int LENGTHS_MAX = 4;
+
+  private static final Comparator<Claim> QUEUE_ORDER =
+      Comparator.comparing((Claim claim) -> !claim.getHolding()).thenComparing(Claims.OLDEST_FIRST);
+
+  private static final class Turn {
+    final Claim claim;
+    final long beganNanos;
+    final Promise<Done> ended = new Promise<>();
+    long renewedNanos;
+
+    Turn(Claim claim, long beganNanos) {
+      this.claim = claim;
+      this.beganNanos = beganNanos;
+      renewedNanos = beganNanos;
+    }
+
+    long millisLeft(long nowNanos) {
+      long length = FIRST_TURN_MILLIS << Math.min(claim.getRetries(), DOUBLINGS_MAX);
+      return Math.min(
+          length - (nowNanos - renewedNanos) / 1_000_000,
+          LENGTHS_MAX * length - (nowNanos - beganNanos) / 1_000_000);
+    }
+  }
 
   /**
    * A place in a queue. Its owner keeps it by asking again, and is passed over while it is not
@@ -51,27 +75,40 @@ final class Reservations {
     this.lane = lane;
   }
 
-  /**
-   * Waits for a turn if the entity is busy or this is a retry; false if it took none. Fails with
-   * {@code LOCKED} if the turn has not come yet.
-   */
-  boolean reserve(long position, Claim claim, boolean busy) {
+  /** Whose turn it is at the entity, if anyone's. */
+  @Nullable Claim holder(long position) {
     Turn turn = current(position);
-    if (turn == null) {
-      boolean worthIt = busy || claim.getRetries() != 0;
-      if (worthIt) {
-        queues.put(position, new Queue());
-        begin(position, claim);
-      }
-      return worthIt;
+    return turn == null ? null : turn.claim;
+  }
+
+  /** Begins a turn, unless there is one. */
+  void take(long position, Claim claim) {
+    if (!queues.containsKey(position)) {
+      queues.put(position, new Queue());
+      begin(position, claim);
     }
+  }
+
+  /** If it is the claim's turn, its time counts from now. */
+  void renew(long position, Claim claim) {
+    Turn turn = current(position);
+    if (turn != null && turn.claim.getOwner() == claim.getOwner()) {
+      turn.renewedNanos = lane.nanos();
+    }
+  }
+
+  /** Waits for a turn, if the queue has room. Fails with {@code LOCKED} if it has not come yet. */
+  void await(long position, Claim claim) {
+    take(position, claim);
+    Turn turn = Invariants.present(current(position), "a turn");
     Map<Long, Place> places = queues.get(position).byOwner;
-    if (turn.claim().getOwner() == claim.getOwner()
+    if (turn.claim.getOwner() == claim.getOwner()
         || (places.size() >= QUEUE_MAX && !places.containsKey(claim.getOwner()))) {
-      return false;
+      return;
     }
     Promise<Done> called = new Promise<>();
     places.put(claim.getOwner(), new Place(claim, lane.nanos(), called));
+
     if (claim.getHolding()) {
       hurry(position, turn, claim);
     }
@@ -83,13 +120,12 @@ final class Reservations {
           }
         });
     called.await();
-    return true;
   }
 
   /** The two may be waiting for each other, so the older one does not wait long. */
   private void hurry(long position, Turn turn, Claim waiter) {
-    if (Leader.OLDEST_FIRST.compare(waiter, turn.claim()) < 0) {
-      long usedMillis = (lane.nanos() - turn.beganNanos()) / 1_000_000;
+    if (Claims.OLDEST_FIRST.compare(waiter, turn.claim) < 0) {
+      long usedMillis = (lane.nanos() - turn.beganNanos) / 1_000_000;
       lane.schedule(Math.max(0, HURRIED_TURN_MILLIS - usedMillis), () -> end(position, turn));
     }
   }
@@ -102,9 +138,9 @@ final class Reservations {
     for (long position : footprint.positions().toLongArray()) {
       Turn turn = current(position);
       if (turn != null
-          && turn.claim().getOwner() != claim.getOwner()
+          && turn.claim.getOwner() != claim.getOwner()
           && footprint.writesOwnedAt(position)) {
-        return turn.ended();
+        return turn.ended;
       }
     }
     return null;
@@ -116,7 +152,7 @@ final class Reservations {
     }
     for (long position : footprint.positions().toLongArray()) {
       Turn turn = current(position);
-      if (turn != null && turn.claim().getOwner() == claim.getOwner()) {
+      if (turn != null && turn.claim.getOwner() == claim.getOwner()) {
         end(position, turn);
       }
     }
@@ -128,18 +164,26 @@ final class Reservations {
   }
 
   private void begin(long position, Claim claim) {
-    Turn turn = new Turn(claim, lane.nanos(), new Promise<>());
+    Turn turn = new Turn(claim, lane.nanos());
     queues.get(position).current = turn;
-    long millis = FIRST_TURN_MILLIS << Math.min(claim.getRetries(), DOUBLINGS_MAX);
-    lane.schedule(millis, () -> end(position, turn));
+    endInTime(position, turn);
+  }
+
+  private void endInTime(long position, Turn turn) {
+    long left = turn.millisLeft(lane.nanos());
+    if (left > 0 && !turn.ended.isDone()) {
+      lane.schedule(left, () -> endInTime(position, turn));
+    } else {
+      end(position, turn);
+    }
   }
 
   private void end(long position, Turn turn) {
-    if (turn.ended().isDone()) {
+    if (turn.ended.isDone()) {
       return;
     }
     // Waiting writers wake first, so they go before the next turn and do not spoil it.
-    turn.ended().complete(Done.DONE);
+    turn.ended.complete(Done.DONE);
     Map<Long, Place> places = queues.get(position).byOwner;
     Place next = next(places);
     if (next == null) {
@@ -151,16 +195,15 @@ final class Reservations {
     next.called().complete(Done.DONE);
   }
 
-  /** The oldest of those that hold up others elsewhere, or else the first in the queue. */
+  /** The oldest of those that hold up others elsewhere, or else the oldest. */
   private @Nullable Place next(Map<Long, Place> places) {
     long now = lane.nanos();
     places
         .values()
         .removeIf(place -> place.called().isDone() && now - place.askedNanos() > ABSENCE_NANOS_MAX);
-    List<Place> asking = places.values().stream().filter(each -> !each.called().isDone()).toList();
-    return asking.stream()
-        .filter(place -> place.claim().getHolding())
-        .min(Comparator.comparing(Place::claim, Leader.OLDEST_FIRST))
-        .orElse(asking.isEmpty() ? null : asking.getFirst());
+    return places.values().stream()
+        .filter(each -> !each.called().isDone())
+        .min(Comparator.comparing(Place::claim, QUEUE_ORDER))
+        .orElse(null);
   }
 }

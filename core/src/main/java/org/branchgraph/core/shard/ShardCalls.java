@@ -22,8 +22,8 @@ public final class ShardCalls {
   public static final Method<RefreshRequest, Empty> REFRESH =
       new Method<>("shard.refresh", RefreshRequest.parser(), Empty.parser());
 
-  public static final Method<Release, Empty> RELEASE =
-      new Method<>("shard.release", Release.parser(), Empty.parser());
+  public static final Method<TurnRequest, Empty> RELEASE =
+      new Method<>("shard.release", TurnRequest.parser(), Empty.parser());
 
   public static final Method<StatusRequest, ReplicaStatus> STATUS =
       new Method<>("shard.status", StatusRequest.parser(), ReplicaStatus.parser());
@@ -35,6 +35,10 @@ public final class ShardCalls {
   /** Answers once the change is applied. */
   public static final Method<Upkeep, ReplicaStatus> UPKEEP =
       new Method<>("shard.upkeep", Upkeep.parser(), ReplicaStatus.parser());
+
+  /** Waits for a turn, and for the writes before it. The stamp is above those. */
+  public static final Method<TurnRequest, Stamped> QUEUE =
+      new Method<>("shard.queue", TurnRequest.parser(), Stamped.parser());
 
   private ShardCalls() {}
 }

@@ -18,8 +18,6 @@ import org.branchgraph.core.shard.ReadReply;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.RefreshRequest;
-import org.branchgraph.core.shard.Release;
-import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.view.InheritedRead;
 
@@ -36,7 +34,9 @@ final class StrongSnapshot implements Snapshot {
   private static final int SPANS_MAX = 200_000;
 
   private static final int RETRIES_BEFORE_BARRIER = 3;
-  private static final long RELEASE_MILLIS = 1000;
+
+  /** Turns are only advice, so a read that keeps being turned back goes ahead without. */
+  private static final int QUEUEINGS_MAX = 8;
 
   /** Beyond this many, every transaction cannot afford to ask all shards, or to depend on them. */
   private static final int STEADY_SHARDS_MAX = 16;
@@ -44,6 +44,7 @@ final class StrongSnapshot implements Snapshot {
   private final BranchReader layers;
   private final Gateway gateway;
   private final Claim claim;
+  private final Turns turns;
   private final long after;
   private final boolean collector;
   private final Set<Span> read = new LinkedHashSet<>();
@@ -56,7 +57,6 @@ final class StrongSnapshot implements Snapshot {
 
   private boolean steady;
   private boolean frozen;
-  private boolean tookTurn;
 
   StrongSnapshot(BranchReader layers, Claim claim, long after, boolean collector) {
     this.layers = layers;
@@ -64,6 +64,7 @@ final class StrongSnapshot implements Snapshot {
     this.after = after;
     this.collector = collector;
     gateway = layers.gateway();
+    turns = new Turns(gateway, layers.branch().getId(), claim);
   }
 
   /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
@@ -98,18 +99,7 @@ final class StrongSnapshot implements Snapshot {
   }
 
   private ReadReply readLatest(ReadRequest.Builder request, long lowest, Deadline deadline) {
-    if (stamp == 0 && layers.isWide()) {
-      // Shards left to pick their own stamps would disagree, and cost a second round.
-      request.setStamp(Math.max(lowest, gateway.clock().now()));
-    }
-    // Shards are asked side by side, so any of them may be giving it a turn right now.
-    boolean holding = tookTurn || (request.getSpansCount() > 1 && layers.isWide());
-    request
-        .setFreshness(Freshness.LATEST)
-        .setConfirm(!fresh)
-        .setClaim(claim.toBuilder().setHolding(holding));
-    ReadReply reply = gateway.reader().readLayer(request.build(), deadline);
-    tookTurn |= reply.getTookTurn();
+    ReadReply reply = readInTurn(request, lowest, deadline);
     try {
       moveTo(Math.max(lowest, Math.max(reply.getStamp(), reply.getNewest())), deadline);
     } catch (Failure failure) {
@@ -120,6 +110,28 @@ final class StrongSnapshot implements Snapshot {
     }
     fresh |= request.getStamp() == 0 && reply.getWholeLayer();
     return reply;
+  }
+
+  private ReadReply readInTurn(ReadRequest.Builder request, long lowest, Deadline deadline) {
+    request.setFreshness(Freshness.LATEST).setConfirm(!fresh).setClaim(claim);
+    long floor = lowest;
+    for (int queueings = 1; ; queueings++) {
+      if (stamp == 0 && layers.isWide()) {
+        // Shards left to pick their own stamps would disagree, and cost a second round.
+        request.setStamp(Math.max(floor, gateway.clock().now()));
+      }
+      ReadReply reply = gateway.reader().readLayer(request.build(), deadline);
+      if (!reply.hasContention()) {
+        turns.noteRead(reply);
+        return reply;
+      }
+      // The leaders that turned it back had proved themselves first.
+      request.setConfirm(false);
+      floor = Math.max(floor, turns.queue(reply.getContention(), request.getSpansList(), deadline));
+      if (queueings == QUEUEINGS_MAX) {
+        request.clearClaim();
+      }
+    }
   }
 
   private void moveTo(long target, Deadline deadline) {
@@ -160,28 +172,10 @@ final class StrongSnapshot implements Snapshot {
         .spawn(() -> gateway.router().leaderCall(shard, ShardCalls.REFRESH, request, deadline));
   }
 
-  /** Lets writers go on at once, instead of when its turns run out. Does not wait. */
   void releaseTurns() {
-    if (!tookTurn || read.size() > FEW_SPANS) {
-      return;
+    if (turns.inUse() && read.size() <= FEW_SPANS) {
+      turns.release(reads());
     }
-    int layer = layers.branch().getId();
-    Release.Builder release = Release.newBuilder().setLayer(layer).setClaim(claim);
-    Router router = gateway.router();
-    Deadline deadline = gateway.lane().deadline(RELEASE_MILLIS);
-    gateway
-        .lane()
-        .start(
-            () ->
-                Participants.split(gateway.catalog().view(), layer, reads())
-                    .forEach(
-                        (shard, part) ->
-                            router.send(
-                                router.leaderOf(shard, deadline),
-                                shard,
-                                ShardCalls.RELEASE,
-                                release.setReads(part).build(),
-                                deadline)));
   }
 
   private void remember(List<Span> spans, List<Page> pages) {

@@ -77,6 +77,9 @@ final class LayerReader {
         ReadReply.newBuilder().setStamp(request.getStamp()).setValidUntil(Long.MAX_VALUE);
     for (int part = 0; part < replies.size(); part++) {
       ReadReply reply = replies.get(part);
+      if (reply.hasContention()) {
+        return reply;
+      }
       for (int i = 0; i < reply.getPagesCount(); i++) {
         pages[indexes.get(part).get(i)] = reply.getPages(i);
       }
