@@ -21,6 +21,7 @@ Each was put into a copy of the store, one at a time, and run for 15 to 40 s.
 | A commit does not check that its entities exist | Caught: dangling links, torn rings, `check` |
 | A fork takes a stamp 100 ms old, without the shards' promise | Caught: freshness |
 | An unanswered commit is reported as refused | Caught, but only because a retried create met its own entity |
+| A copied folder does not wait for its witnesses | Caught by `unseen-old-disk`: lost commits, and a witness that halted |
 | The fence ignores open transactions | **Missed at first**, then caught: a held ring was swept |
 | Reads do not rescue condemned entities | **Missed at first**, then caught: the same |
 

@@ -46,7 +46,8 @@ The model test and the staged races passed on the core's first run. The campaign
 
 Some 15,000 seeds of the campaign were played, in batches, each on the code of the moment; one takes
 about 0.85 s of a core. New kinds of failure kept coming to the end, at one to four a thousand seeds, so
-more seeds are still worth their time.
+more seeds are still worth their time. With the checks restored as below, 10,600 further seeds found two,
+both about the clock after a restart; `ClockTest` stages them.
 
 ## A second reading of the changed tests
 
