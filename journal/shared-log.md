@@ -38,6 +38,8 @@ drains them first, and a handover that times out ends the term.
 
 ## What an entry costs
 
+The present figures are in [entry-cost.md](entry-cost.md), and those for elections in [failover.md](failover.md).
+
 A profile at 1,500 entries a second put 40% of a node's samples on the socket's thread, 34% on the
 library's log threads and 10% on its apply threads. Most of that is the kernel: wake-ups, sends and
 syncs. A 16 KB entry costs little more than one of 200 bytes. The lever is commands per entry, which
