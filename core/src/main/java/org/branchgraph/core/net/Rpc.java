@@ -20,7 +20,7 @@ import org.branchgraph.core.runtime.Promise;
 
 /** One lane's end of the calls between lanes. Calls within a node are not serialized. */
 public final class Rpc {
-  private static final long EXPIRY_CHECK_MILLIS = 25;
+  private static final long EXPIRY_SLACK_NANOS = 25_000_000;
 
   /** Runs in a fiber of its own. A {@link Failure} that it throws reaches the caller. */
   @FunctionalInterface
@@ -49,10 +49,9 @@ public final class Rpc {
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Call<?>> calls = new Long2ObjectOpenHashMap<>();
   private long lastCall;
-  private boolean expiryCheckDue;
 
-  /** No call expires before this. */
-  private long earliestDeadlineNanos = Long.MAX_VALUE;
+  /** When calls are next checked for their deadlines; the maximum for never. */
+  private long checkNanos = Long.MAX_VALUE;
 
   Rpc(Network network, Lane lane, int laneIndex, IntFunction<Rpc> localEndpoints) {
     this.network = network;
@@ -112,8 +111,7 @@ public final class Rpc {
       String node, Method<?, R> method, Deadline deadline) {
     Call<R> call = new Call<>(node, method, deadline.nanos(), new Promise<>());
     calls.put(++lastCall, call);
-    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadline.nanos());
-    checkExpirySoon();
+    checkExpiryAt(deadline.nanos());
     return call;
   }
 
@@ -157,24 +155,29 @@ public final class Rpc {
     giveUp(call -> call.node().equals(node));
   }
 
-  /** One timer serves all calls, since nearly all of them are answered in time. */
-  private void checkExpirySoon() {
-    if (expiryCheckDue || calls.isEmpty()) {
+  /**
+   * One timer serves all calls, since nearly all of them are answered in time. It sleeps through a
+   * long poll, which an idle node always has under way.
+   */
+  private void checkExpiryAt(long nanos) {
+    if (nanos + EXPIRY_SLACK_NANOS >= checkNanos) {
       return;
     }
-    expiryCheckDue = true;
-    lane.schedule(
-        EXPIRY_CHECK_MILLIS,
-        () -> {
-          expiryCheckDue = false;
-          long now = lane.nanos();
-          if (now >= earliestDeadlineNanos) {
-            giveUp(call -> call.deadlineNanos() <= now);
-            earliestDeadlineNanos =
-                calls.values().stream().mapToLong(Call::deadlineNanos).min().orElse(Long.MAX_VALUE);
-          }
-          checkExpirySoon();
-        });
+    long now = lane.nanos();
+    long due = Math.max(nanos, now + EXPIRY_SLACK_NANOS);
+    if (due < checkNanos) {
+      checkNanos = due;
+      lane.schedule(Math.ceilDiv(due - now, 1_000_000), () -> checkExpiry(due));
+    }
+  }
+
+  private void checkExpiry(long due) {
+    if (due == checkNanos) {
+      checkNanos = Long.MAX_VALUE;
+      long now = lane.nanos();
+      giveUp(call -> call.deadlineNanos() <= now);
+      calls.values().stream().mapToLong(Call::deadlineNanos).min().ifPresent(this::checkExpiryAt);
+    }
   }
 
   private void giveUp(Predicate<Call<?>> hopeless) {
