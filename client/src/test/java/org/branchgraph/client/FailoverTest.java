@@ -169,6 +169,25 @@ class FailoverTest {
     assertThatThrownBy(() -> tx.get("\uDC00x")).isInstanceOf(InvalidArgumentException.class);
   }
 
+  @Test
+  void theLaneThatANodeNamesGetsOneSessionOfItsOwn() {
+    first.script = request -> committed(1).setBetterLane(3);
+    for (int i = 0; i < 5; i++) {
+      write();
+    }
+    assertThat(first.lanesAskedFor).containsExactly("3");
+    assertThat(first.commits()).hasSize(5);
+  }
+
+  @Test
+  void anOverloadedLeaderIsAskedAgainAndNoOtherNode() {
+    Reply.Builder overloaded = problem(ErrorCode.UNAVAILABLE);
+    overloaded.getProblemBuilder().setOverloaded(true);
+    first.script = request -> first.commits().size() < 3 ? overloaded : committed(5);
+    assertThat(write()).isEqualTo(5);
+    assertThat(second.received).isEmpty();
+  }
+
   private void connect(Config config) {
     db = Database.connect(config);
     branch = db.branch(BranchInfo.newBuilder().setId(1).setBestNode(first.address()).build());

@@ -1,6 +1,11 @@
 package org.branchgraph.client;
 
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -28,6 +33,7 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
 
   final List<Request> received = new CopyOnWriteArrayList<>();
   volatile Function<Request, Reply.Builder> script = request -> committed(1);
+  final List<String> lanesAskedFor = new CopyOnWriteArrayList<>();
   volatile boolean draining;
   private volatile boolean frozen;
   private final Server server;
@@ -36,9 +42,22 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
             .maxInboundMessageSize(32 << 20)
-            .addService(this)
+            .addService(ServerInterceptors.intercept(this, new LaneRecorder()))
             .build()
             .start();
+  }
+
+  private final class LaneRecorder implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      String lane =
+          headers.get(Metadata.Key.of("branchgraph-lane", Metadata.ASCII_STRING_MARSHALLER));
+      if (lane != null) {
+        lanesAskedFor.add(lane);
+      }
+      return next.startCall(call, headers);
+    }
   }
 
   static Reply.Builder committed(long stamp) {

@@ -1,0 +1,89 @@
+package org.branchgraph.sim.traps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Get;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+class ContentionTest {
+  private static final int ENTITIES = 300;
+  private static final int SECONDS = 15;
+  private static final int EDITS_PER_SECOND = 500;
+  private static final int EDITS_PER_TRANSFER = 20;
+
+  @Test
+  void transfersAmongBusyEntitiesOnManyShardsDoNotPileUp() {
+    Seeds.run(
+        4,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(6).withShards(6, 1)).client().branch("main");
+          List<String> ids = IntStream.range(0, ENTITIES).mapToObj(i -> "e" + i).toList();
+          main.write(tx -> ids.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
+          world.network().setDelay(1, 8);
+
+          List<Long> millis = new ArrayList<>();
+          List<Promise<Done>> work = new ArrayList<>();
+          for (int i = 0; i < SECONDS * EDITS_PER_SECOND; i++) {
+            work.add(world.start(() -> edit(world, main)));
+            if (i % EDITS_PER_TRANSFER == 0) {
+              work.add(world.start(() -> millis.add(transfer(world, main))));
+            }
+            world.sleep(1000 / EDITS_PER_SECOND);
+          }
+          Promise.awaitAll(work);
+
+          millis.sort(null);
+          assertThat(millis.get(millis.size() * 9 / 10)).isLessThan(500);
+          world.network().heal();
+          assertThat(
+                  main.<Long>read(
+                      tx -> ids.stream().mapToLong(id -> tx.number(id, "amount")).sum()))
+              .isZero();
+        });
+  }
+
+  private static void edit(World world, SimBranch main) {
+    SimTransaction tx = main.weak();
+    tx.set(skewed(world), Map.of("level", world.millis()));
+    tx.commit();
+  }
+
+  /** Reads four entities and moves an amount between two. Returns the virtual time that it took. */
+  private static long transfer(World world, SimBranch main) {
+    Set<String> drawn = new LinkedHashSet<>();
+    while (drawn.size() < 4) {
+      drawn.add(skewed(world));
+    }
+    List<String> ids = List.copyOf(drawn);
+    long began = world.millis();
+    main.write(
+        tx -> {
+          var found = tx.get(Get.newBuilder().addAllIds(ids).build());
+          for (int i = 0; i < 2; i++) {
+            long amount = found.get(i).getEntity().getProps(0).getValue().getInteger();
+            tx.set(ids.get(i), Map.of("amount", amount + 2 * i - 1));
+          }
+        });
+    return world.millis() - began;
+  }
+
+  /** About as a Zipf distribution would. */
+  private static String skewed(World world) {
+    return "e" + ((int) Math.pow(ENTITIES + 1, world.random().nextDouble()) - 1);
+  }
+}
