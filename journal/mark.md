@@ -43,6 +43,22 @@ Keeping incoming links in a column of their own would remove the first.
 Several workers are used only when one lacks the memory. They have been run in the simulation, not timed.
 A river that changes workers at every hop costs a message for each.
 
+## The second version
+
+Scans are cut at positions, entities that are young and have no links get no vertex, and the index is built
+in eight parts side by side. `./branchgraph probe pass` on 12 cores of an AMD EPYC virtual machine, with another
+benchmark on its other half; each row is one run, and each time the median of three passes.
+
+| Index | One branch | 3,000 forks | p99 of 16 clients' commits, without and in a pass |
+| --- | --- | --- | --- |
+| Built on one thread, during the scan | 3.33 s | 3.15 s | 4.9 and 5.5 ms |
+| Built on eight, after it | 3.78 s | 3.57 s | 7.5 and 9.2 ms |
+
+Forks no longer cost anything, and the rate is 2.6 to 3 million links a second. I took the index, 0.9 s on one
+thread, for what held the pass up. The second row does not bear that out, though its neighbour was the
+heavier one. The parts stay because a busy node can rest between them, and the tables never grow. The scan is
+7 of a pass's 10 CPU seconds, three quarters of it in stepping RocksDB's iterator from Java.
+
 ## The first version, on a busy machine
 
 Three nodes on 12 cores of a 32-core Xeon virtual machine whose other cores were overloaded. The graph

@@ -12,13 +12,14 @@ replica prunes its own store, or the leader finds the versions and logs their re
 | Replicas | Differ below the horizon | Stay identical |
 | A snapshot arrives in mid-round | A tombstone could go while the version under it comes back | The round is tied to one term of leadership |
 
-The log was chosen on these grounds; only it was built. Entries carry 500 removals, since they are
+The log was chosen on these grounds; only it was built. Entries carry 250 removals, since they are
 applied on the lanes that serve commits.
 
 ## Finding the work
 
 A version stops being needed when the horizon passes its successor, and the journal lists the positions
-written at each stamp. So a round reads the journal between the old horizon and the new.
+written at each stamp. So a round reads the journal between the old horizon and the new, and scans
+instead if that is [cheaper](background-work.md).
 
 That misses versions held by a fork or tag that is later let go, perhaps long after the journal has
 been dropped. A list of such holds in the shard's state would be rewritten with every log entry. The

@@ -53,10 +53,45 @@ profile and 28% of the partner's. The source's cost has since more than halved. 
 moved: where each change is another owner's it reads the record back, reads the old hash, and writes two
 records on each of three replicas. Before the last change its profile was 43% those reads and 12% applying;
 it was not profiled after. Splitting the mirror showed no gain for the whole graph on these shared cores.
-Storing the hash next to the header, so that one seek finds both, is what to try next.
 
 One prop of 1,000 entities took 1.2 s. 3,000 scenarios with 100 edits each took 10.3 s, and 2.7 s when nothing had changed. One hub of 900,000
 new links took 51 s on the busier cores, since one hash cannot be sliced.
+
+## Second attempt at the rate
+
+`./branchgraph probe sync`, with both clusters and the client on 16 virtual cores of an AMD EPYC machine. They
+kept 12.7 cores busy on average. One run; changed props are three syncs, the first with cold code.
+
+| Sync | Records/s |
+| --- | --- |
+| A whole graph of 3 million records | 242,000 |
+| A million changed props | 181,000, 225,000, 241,000 |
+| 3,000 new forks with 500 edits each, spread evenly over a million entities | 115,000 |
+| 500 more edits in each | 127,000 |
+| 1,000 changed props | 0.41 s in all |
+| The night's 3.6 million records, on 12 cores beside another benchmark | 140,000 |
+
+The target of 300,000 is still missed. On another such machine, overloaded, changed props ran at 261,000 to
+319,000 before these changes and at 118,000 to 304,000 after, and a whole graph at 451,000 and at 147,000 to
+438,000, as the machine's load rose from 35 to 100. The versions were not timed in turn on a quiet machine, so only
+CPU profiles tell them apart.
+
+| Found | Change | Effect in the profile |
+| --- | --- | --- |
+| The partner passed over each owner twice, for its records and for its hash | One read takes both | Changed props: reading fell from 31% to 21%, and about 20 µs a record are left |
+| Each fork's record cost a seek in the parent on the source, and up to three look-ups on the partner | The runs of one call sort their keys and read together; a hash is a few steps behind its record | New forks: from 79 to 52 µs a record |
+| All calls went to the client's one home node, and one node led all of a mirror's shards | Overlapping calls spread, and so do leaders | None where clusters share cores. It is what lets more machines help |
+
+What is left of changed props is flat: reading back 20%, the JVM's collector 13%, its compiler 13%, inserts
+10%. For forks, seeks in the parent are 23% with the night's skew and over 40% with even edits, since each
+visits every file of the store's first level. Only a hash that covers a layer's own records, and not what it
+inherits, would do without them. That changes what mirrors store, and no longer notices a parent that has
+drifted; it was not built.
+
+With 32 calls at once instead of 16, and no bound on a call's requests, the second sync of the forks took 32 s.
+The likely cause is requests that waited past their first 700 ms and were sent again, so a call now has eight
+runs at the shards at a time. In that trial the whole graph took 8.6 s with no splitting of the mirror, and
+10.4 s with four shards: with three nodes, each applies everything anyway.
 
 ## Wrong guesses
 

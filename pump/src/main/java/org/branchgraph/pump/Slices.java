@@ -11,8 +11,8 @@ final class Slices {
   private static final long HASHES = 1L << Integer.SIZE;
   private static final int SLICES_MAX = 256;
 
-  /** Short of a page, so that few slices leave a small rest for another call. */
-  private static final double PAGES_PER_SLICE = 0.9;
+  /** Slices end short of a whole number of pages, so that few leave a rest for another call. */
+  private static final double PAGE_SHARE = 0.9;
 
   private Slices() {}
 
@@ -21,8 +21,9 @@ final class Slices {
     long from = hash(rest.getFrom());
     long width = (rest.getTo().isEmpty() ? HASHES : hash(rest.getTo())) - from;
     long perPage = Math.max(1, from - hash(asked.getFrom()));
-    long count =
-        (long) Math.min(SLICES_MAX, Math.min(width, Math.ceil(width / PAGES_PER_SLICE / perPage)));
+    long pages = (long) Math.min(width, Math.ceil(width / PAGE_SHARE / perPage));
+    long pagesPerSlice = 1 + pages / SLICES_MAX;
+    long count = (pages + pagesPerSlice - 1) / pagesPerSlice;
     List<Range> slices = new ArrayList<>();
     Range.Builder slice = rest.toBuilder();
     for (int i = 1; i < count; i++) {
