@@ -28,9 +28,6 @@ Three nodes on 16 cores of a busy host; 1,000,000 entities and as many links; on
 | Digests of `main` and 3,000 forks at 100 stamps, 100 edits each | 13.6 |
 | The same on their mirrors | 22.4 |
 | `check` of those 3,001 mirrors | 26.7 |
-| Merge of 900,000 links in one commit, on busier cores | 143 |
-
-The merge limit of 1,000,000 changes rests on that one run; its limit of 256 MiB was not run.
 
 ## What the tests found
 

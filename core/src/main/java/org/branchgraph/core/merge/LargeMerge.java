@@ -95,6 +95,7 @@ final class LargeMerge {
 
   /** Null if a commit on the target has spoiled the outcome. */
   private @Nullable Merge attempt() {
+    driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
     driver.change(
         (update, job) -> {
           Spool.discard(update, job.getSpool());
