@@ -34,8 +34,12 @@ public final class Limits {
     checkName("id", id);
   }
 
+  public static boolean fitsName(String name) {
+    return name.length() <= NAME_BYTES_MAX / 3 || Utf8.encodedLength(name) <= NAME_BYTES_MAX;
+  }
+
   public static void checkName(String what, String name) {
-    if (name.length() > NAME_BYTES_MAX / 3 && Utf8.encodedLength(name) > NAME_BYTES_MAX) {
+    if (!fitsName(name)) {
       throw INVALID_ARGUMENT.because(
           "the %s '%s' has %d bytes, and the limit is %d"
               .formatted(
@@ -102,7 +106,12 @@ public final class Limits {
         throw INVALID_ARGUMENT.because("a prop of '" + id + "' has an empty name");
       }
       checkName("prop name", prop.getName());
-      for (Value element : prop.getValue().getList().getValuesList()) {
+      Value value = prop.getValue();
+      if (value.getKindCase() == Value.KindCase.KIND_NOT_SET && value.getSerializedSize() > 0) {
+        throw INVALID_ARGUMENT.because(
+            "prop '%s' of '%s' has a value of unknown kind".formatted(prop.getName(), id));
+      }
+      for (Value element : value.getList().getValuesList()) {
         if (element.hasList() || element.getKindCase() == Value.KindCase.KIND_NOT_SET) {
           throw INVALID_ARGUMENT.because(
               "the list in prop '%s' of '%s' may hold only bools, numbers, text and bytes"

@@ -34,7 +34,11 @@ public final class Records {
   }
 
   public static Version header(String id, String type, List<Prop> props) {
-    return of(Keys.header(id), Header.newBuilder().setType(type).addAllProps(tidy(props)).build());
+    return of(Keys.header(id), headerValue(type, props));
+  }
+
+  public static ByteString headerValue(String type, List<Prop> props) {
+    return Header.newBuilder().setType(type).addAllProps(tidy(props)).build().toByteString();
   }
 
   public static Version content(String id, ByteString content) {
@@ -55,7 +59,11 @@ public final class Records {
 
   /** The value of both of a link's records. */
   public static ByteString linkValue(Link link) {
-    return LinkProps.newBuilder().addAllProps(tidy(link.getPropsList())).build().toByteString();
+    return linkValue(link.getPropsList());
+  }
+
+  public static ByteString linkValue(List<Prop> props) {
+    return LinkProps.newBuilder().addAllProps(tidy(props)).build().toByteString();
   }
 
   /** The link that a live record of either direction stands for. */

@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.Value;
@@ -17,6 +18,7 @@ import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.LinkProps;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -118,27 +120,41 @@ final class ChunkFormat {
         && Spans.contains(chunk.getSpan(), Bounds.of(record));
   }
 
+  /** Reads copy values into replies unparsed, so each must be laid out as a commit's would be. */
   private static boolean isSound(Version record) throws InvalidProtocolBufferException {
     ByteString key = record.getKey();
     int texts = Keys.countTexts(key);
     if (texts < 0 || !Keys.part(key).isData() || !isCanonical(key)) {
       return false;
     }
+    Part part = Keys.part(key);
+    if (!record.getContent().isEmpty() && (part != Part.CONTENT || !record.hasValue())) {
+      return false;
+    }
     ByteString value = record.getValue();
-    return switch (Keys.part(key)) {
-      case HEADER -> texts == 0 && Header.parseFrom(value).isInitialized();
+    return switch (part) {
+      case HEADER -> {
+        Header header = Header.parseFrom(value);
+        yield texts == 0
+            && Records.headerValue(header.getType(), header.getPropsList()).equals(value);
+      }
       case PROP -> texts == 1 && Value.parseFrom(value).isInitialized();
       case CONTENT ->
           texts == 0
               && (!record.hasValue()
                   || Records.contentRef(record.getContent()).toByteString().equals(value));
-      default -> texts == 3 && LinkProps.parseFrom(value).isInitialized();
+      default ->
+          texts == 3 && Records.linkValue(LinkProps.parseFrom(value).getPropsList()).equals(value);
     };
   }
 
   private static boolean isCanonical(ByteString key) {
-    return Keys.of(Keys.entity(key), Keys.part(key), Keys.rest(key).toArray(String[]::new))
-        .equals(key);
+    String id = Keys.entity(key);
+    List<String> rest = Keys.rest(key);
+    return !id.isEmpty()
+        && Limits.fitsName(id)
+        && rest.stream().allMatch(Limits::fitsName)
+        && Keys.of(id, Keys.part(key), rest.toArray(String[]::new)).equals(key);
   }
 
   private static int crc(ByteString bytes) {
