@@ -38,6 +38,7 @@ public final class Spans {
   public static Span widenedToOwned(Span span) {
     if (!isWithinEntity(span)
         || Keys.part(span.getFrom()) != Part.HEADER
+        || span.getFrom().size() > Keys.partOffset(span.getFrom()) + 1
         || parts(span) >= 1 << Part.OUT.code()) {
       return span;
     }

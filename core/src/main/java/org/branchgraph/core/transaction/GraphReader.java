@@ -29,6 +29,9 @@ final class GraphReader {
   private static final int ENTITY_RECORDS_MIN = 256;
   private static final int REPLY_BYTES = 2 << 20;
 
+  /** Above the longest key, which has four names. */
+  private static final int CURSOR_BYTES_MAX = 5 * Limits.NAME_BYTES_MAX;
+
   private final Transaction transaction;
   private final Rescues rescues;
 
@@ -155,7 +158,9 @@ final class GraphReader {
   private static Span from(ByteString cursor, Span all) {
     if (cursor.isEmpty()) {
       return all;
-    } else if (!Spans.contains(all, cursor)) {
+    } else if (cursor.size() < Keys.HASH_BYTES
+        || cursor.size() > CURSOR_BYTES_MAX
+        || !Spans.contains(all, cursor)) {
       throw INVALID_ARGUMENT.because("the cursor belongs to another listing");
     }
     return Spans.between(cursor, all.getTo());
