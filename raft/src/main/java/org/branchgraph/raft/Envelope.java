@@ -1,13 +1,12 @@
 package org.branchgraph.raft;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.branchgraph.core.net.Protos;
 
 /**
  * The header of a frame between two members of a group.
@@ -58,14 +57,7 @@ record Envelope(
 
   /** Byte fields of the result are views of the frame. */
   static <M> M body(Parser<? extends M> parser, byte[] frame) {
-    CodedInputStream in =
-        UnsafeByteOperations.unsafeWrap(frame, BYTES, frame.length - BYTES).newCodedInput();
-    in.enableAliasing(true);
-    try {
-      return parser.parseFrom(in);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Protos.parseShared(parser, frame, BYTES);
   }
 
   /** A frame with the body in place, and room for an envelope. */

@@ -1,8 +1,6 @@
 package org.branchgraph.storage;
 
 import static org.branchgraph.storage.BatchEncoder.TAG_AND_FAMILY_BYTES;
-import static org.branchgraph.storage.BatchEncoder.fieldEnd;
-import static org.branchgraph.storage.BatchEncoder.fieldStart;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -10,6 +8,7 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.LengthPrefix;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,15 +205,15 @@ final class Arena {
   }
 
   private int keyStart(int index) {
-    return fieldStart(bytes, keyField(index));
+    return LengthPrefix.start(bytes, keyField(index));
   }
 
   private int keyEnd(int index) {
-    return fieldEnd(bytes, keyField(index));
+    return LengthPrefix.end(bytes, keyField(index));
   }
 
   private byte[] field(int at) {
-    return Arrays.copyOfRange(bytes, fieldStart(bytes, at), fieldEnd(bytes, at));
+    return Arrays.copyOfRange(bytes, LengthPrefix.start(bytes, at), LengthPrefix.end(bytes, at));
   }
 
   private int chainOf(long prefix) {

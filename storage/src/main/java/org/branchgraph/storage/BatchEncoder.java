@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.LengthPrefix;
 
 /**
  * Writes changes in RocksDB's serialized form, so that they cross into native code together instead
@@ -45,24 +46,6 @@ final class BatchEncoder {
       size = Math.addExact(size, TAG_AND_FAMILY_BYTES + payloadBytes(change));
     }
     return size;
-  }
-
-  /** Where the bytes of the key or value that is written here start. */
-  static int fieldStart(byte[] array, int field) {
-    int at = field;
-    while (array[at] < 0) {
-      at++;
-    }
-    return at + 1;
-  }
-
-  static int fieldEnd(byte[] array, int field) {
-    int start = fieldStart(array, field);
-    int length = 0;
-    for (int at = start - 1; at >= field; at--) {
-      length = length << 7 | array[at] & 0x7f;
-    }
-    return start + length;
   }
 
   @SuppressWarnings("EnumOrdinal") // The array is made from the same values.
@@ -106,12 +89,7 @@ final class BatchEncoder {
   }
 
   private static int field(byte[] bytes, byte[] into, int start) {
-    int at = start;
-    int length = bytes.length;
-    for (; length >= 0x80; length >>>= 7) {
-      into[at++] = (byte) (length | 0x80);
-    }
-    into[at++] = (byte) length;
+    int at = LengthPrefix.write(into, start, bytes.length);
     System.arraycopy(bytes, 0, into, at, bytes.length);
     return at + bytes.length;
   }

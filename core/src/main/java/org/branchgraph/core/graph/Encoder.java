@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import org.branchgraph.core.store.LengthPrefix;
 
 /**
  * Writes protobuf fields into an array that is known to be large enough. All the fields here have a
@@ -24,20 +25,11 @@ final class Encoder {
 
   /** Where the bytes of the field that is encoded here start. */
   static int start(byte[] message, int field) {
-    int at = field + 1;
-    while (message[at] < 0) {
-      at++;
-    }
-    return at + 1;
+    return LengthPrefix.start(message, field + 1);
   }
 
   static int end(byte[] message, int field) {
-    int start = start(message, field);
-    int length = 0;
-    for (int at = start - 1; at > field; at--) {
-      length = length << 7 | message[at] & (MORE - 1);
-    }
-    return start + length;
+    return LengthPrefix.end(message, field + 1);
   }
 
   static int number(byte[] message, int field) {
@@ -73,12 +65,8 @@ final class Encoder {
 
   /** Starts a field whose bytes follow. */
   void header(int number, int length) {
-    out[size++] = tag(number);
-    int rest = length;
-    for (; rest >= MORE; rest >>>= 7) {
-      out[size++] = (byte) (rest | MORE);
-    }
-    out[size++] = (byte) rest;
+    out[size] = tag(number);
+    size = LengthPrefix.write(out, size + 1, length);
   }
 
   /** Starts a field whose length is not known until {@link #close}. */
