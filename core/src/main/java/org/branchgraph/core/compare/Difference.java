@@ -86,8 +86,8 @@ public final class Difference {
           EntityChange change =
               Entities.change(
                   id,
-                  Entities.state(id, whole ? side(changes, Change::before) : before.next()),
-                  Entities.state(id, whole ? side(changes, Change::after) : after.next()));
+                  Entities.state(whole ? side(changes, Change::before) : before.next()),
+                  Entities.state(whole ? side(changes, Change::after) : after.next()));
           if (change != null) {
             entities.add(change);
           }

@@ -26,8 +26,8 @@ public final class Entities {
   }
 
   /** Folds the live records of a body, in key order; null if the entity does not exist. */
-  public static @Nullable EntityState state(String id, List<Version> body) {
-    Entity entity = Records.entity(id, body);
+  public static @Nullable EntityState state(List<Version> body) {
+    Entity entity = Records.entity(body);
     if (entity == null) {
       return null;
     }

@@ -93,7 +93,7 @@ final class PropTable {
               .setBranch(branch.getName())
               .setStamp(branch.getSnapshot().getStamp())
               .setId(id);
-      Entity entity = Records.entity(id, found.next());
+      Entity entity = Records.entity(found.next());
       if (entity != null) {
         row.setFound(true);
         entity.getPropsList().stream()

@@ -118,7 +118,7 @@ final class Replay {
 
   private void note(Branch branch, long stamp) {
     EntityState former = state;
-    state = Entities.state(id, List.copyOf(live.values()));
+    state = Entities.state(List.copyOf(live.values()));
     EntityChange change = Entities.change(id, former, state);
     if (change != null) {
       newestFirst.addFirst(

@@ -14,7 +14,6 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.net.Protos;
-import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /** Turns entities and links into records, and back. */
@@ -85,10 +84,8 @@ public final class Records {
         : null;
   }
 
-  public static @Nullable Entity entity(String id, List<Version> versions) {
-    Entity entity = entity(Pages.of(versions, ByteString.EMPTY));
-    Invariants.check(entity == null || entity.getId().equals(id), "the entity's own records");
-    return entity;
+  public static @Nullable Entity entity(List<Version> records) {
+    return entity(Pages.of(records, ByteString.EMPTY));
   }
 
   /** The override that a live prop record stands for. */

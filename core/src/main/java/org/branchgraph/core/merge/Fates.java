@@ -96,9 +96,9 @@ final class Fates {
       bodies.add(
           new Bodies(
               id,
-              Entities.state(id, base.get(i)),
-              Entities.state(id, source.get(i)),
-              Entities.state(id, target.get(i))));
+              Entities.state(base.get(i)),
+              Entities.state(source.get(i)),
+              Entities.state(target.get(i))));
       verdicts.put(id, Verdict.UNDISPUTED);
     }
     verdicts.putAll(judge(bodies));

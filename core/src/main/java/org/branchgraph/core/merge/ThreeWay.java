@@ -105,7 +105,7 @@ final class ThreeWay {
         change.getId(),
         change.hasBefore() ? change.getBefore() : null,
         change.hasAfter() ? change.getAfter() : null,
-        Entities.state(change.getId(), inTarget));
+        Entities.state(inTarget));
   }
 
   private void mergeBody(EntityChange change, @Nullable EntityState theirs, List<String> content) {
