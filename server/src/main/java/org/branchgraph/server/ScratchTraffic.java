@@ -6,11 +6,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -98,8 +96,8 @@ final class ScratchTraffic implements AutoCloseable {
           while (!closed) {
             try {
               work.run();
-            } catch (StatusRuntimeException | CompletionException refused) {
-              // The code has run, whatever the answer.
+            } catch (RuntimeException refused) {
+              // The code has run, whatever the answer. Uncaught, this would halt the real node.
             }
             Uninterruptibles.sleepUninterruptibly(pause);
           }
