@@ -116,8 +116,8 @@ class FileCommandsTest {
     assertThat(branch.digest().digest()).isEqualTo(whole);
   }
 
-  @Test
-  void aStoppedImportResumesWithoutWritingItsFinishedPartAgain() throws IOException {
+  /** Starts an import of 300 entities, has it fail after the first few, and returns its command. */
+  private List<Object> stoppedImport() throws IOException {
     List<Object> command = new ArrayList<>(List.of("import"));
     for (int i = 0; i < 300; i++) {
       command.addAll(List.of("--entities", file("id,flow\nr" + i + ",1\n")));
@@ -129,6 +129,22 @@ class FileCommandsTest {
     branch.protect(List.of("somebody-else"));
     assertThat(first.join().exitCode()).isOne();
     branch.protect(List.of());
+    return command;
+  }
+
+  @Test
+  void aStoppedImportStartsOverAfterAnotherImport() throws IOException {
+    List<Object> command = stoppedImport();
+    json("import", "--entities", file("id,flow\nr0,2\nr299,2\n"));
+
+    json(command.toArray());
+    assertThat(json("get", "r0").at("/props/flow").asInt()).isOne();
+    assertThat(json("get", "r299").at("/props/flow").asInt()).isOne();
+  }
+
+  @Test
+  void aStoppedImportResumesWithoutWritingItsFinishedPartAgain() throws IOException {
+    List<Object> command = stoppedImport();
     json("put", "r0", "flow=2");
 
     assertThat(counts(json(command.toArray()))).containsExactly(300, 0, 300);

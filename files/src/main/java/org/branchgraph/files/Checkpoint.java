@@ -27,6 +27,7 @@ import org.branchgraph.pump.Remote;
  * branch and every edit. It is only advice: what it lacks is written again, to no effect.
  */
 final class Checkpoint {
+  private final String branchPrefix;
   private final Path file;
   private final Progress progress;
   private final Set<String> done = ConcurrentHashMap.newKeySet();
@@ -38,11 +39,11 @@ final class Checkpoint {
     String cluster =
         db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance(), Remote.PATIENCE)
             .getClusterId();
-    Hasher name =
-        Hashing.sha256().newHasher().putUnencodedChars(cluster).putUnencodedChars(Batches.CUTTING);
-    name.putInt(branch.id()).putLong(branch.forkedAt());
-    staging.spools().forEach(spool -> name.putLong(spool.fingerprint()));
-    file = folder.resolve(name.hash().toString());
+    Hasher target = Hashing.sha256().newHasher().putUnencodedChars(cluster);
+    branchPrefix = target.putInt(branch.id()).putLong(branch.forkedAt()).hash() + "-";
+    Hasher edits = Hashing.sha256().newHasher().putUnencodedChars(Batches.CUTTING);
+    staging.spools().forEach(spool -> edits.putLong(spool.fingerprint()));
+    file = folder.resolve(branchPrefix + edits.hash());
     List<String> lines = completeLines();
     if (lines.size() > 1 && isRetained(branch, lines.getFirst())) {
       done.addAll(lines.subList(1, lines.size()));
@@ -57,11 +58,27 @@ final class Checkpoint {
     return done.contains(batch);
   }
 
-  /** Begins a new file, unless there is something to resume. */
+  /**
+   * Begins a new file, unless there is something to resume. The branch's other files go too: this
+   * import may overwrite what they call done, and resuming from one would leave a mix of the two.
+   */
   void begin(long stamp) {
     if (isEmpty()) {
       discard();
       append(Long.toString(stamp));
+      discardOthers();
+    }
+  }
+
+  private void discardOthers() {
+    try (var all = Files.newDirectoryStream(file.getParent(), branchPrefix + "*")) {
+      for (Path other : all) {
+        if (!other.equals(file)) {
+          Files.deleteIfExists(other);
+        }
+      }
+    } catch (IOException e) {
+      giveUp(e);
     }
   }
 
