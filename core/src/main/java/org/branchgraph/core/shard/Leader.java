@@ -90,7 +90,7 @@ final class Leader {
         throw LOCKED.because("an older transaction holds a lock");
       }
       try {
-        obstacle.released.await(patience, "a lock");
+        proposer.awaitRelease(obstacle, patience);
       } catch (Failure timedOut) {
         throw LOCKED.because(timedOut.getMessage());
       }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -49,6 +50,7 @@ final class Proposer {
   private boolean entryWanted;
   private long wantedNanos;
   private boolean flushDue;
+  private int waitingForLocks;
   private long lastEntryNanos;
   private boolean ended;
 
@@ -159,16 +161,42 @@ final class Proposer {
     lane.onMultipleOf(IDLE_ENTRY_MILLIS, this::keepAlive);
   }
 
+  /**
+   * Waits for a lock, and meanwhile proposes without waiting for the beat: at a busy entity each
+   * transaction waits for the one before, so they would take several beats each.
+   */
+  void awaitRelease(Locks.Hold hold, Deadline patience) {
+    waitingForLocks++;
+    flushSoon();
+    try {
+      hold.released.await(patience, "a lock");
+    } finally {
+      waitingForLocks--;
+    }
+  }
+
   private void flushSoon() {
-    if (flushDue || !entryWanted || inFlight.size() >= ENTRIES_IN_FLIGHT_MAX) {
+    if (!mayFlush()) {
       return;
     }
-    flushDue = true;
-    linger.onBeat(this::flush);
+    if (waitingForLocks > 0) {
+      lane.execute(this::flush);
+    } else if (!flushDue) {
+      flushDue = true;
+      linger.onBeat(
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
+  }
+
+  private boolean mayFlush() {
+    return !ended && entryWanted && inFlight.size() < ENTRIES_IN_FLIGHT_MAX;
   }
 
   private void flush() {
-    if (ended) {
+    if (!mayFlush()) {
       return;
     }
     // A stamp of its own, so that no two entries share a key in the journal.
@@ -182,7 +210,6 @@ final class Proposer {
     openApplied = new Promise<>();
     openBytes = 0;
     entryWanted = false;
-    flushDue = false;
     log.propose(term, entry.toByteArray());
   }
 }
