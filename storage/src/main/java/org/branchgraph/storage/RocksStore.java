@@ -36,9 +36,8 @@ public final class RocksStore implements Store, AutoCloseable {
   private final RocksDB db;
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
   private final WriteBuffer buffer;
-  private final IdleIterators positionIterators;
+  private final PositionScans positionScans;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-  private final ReadOptions onePosition = new ReadOptions().setPrefixSameAsStart(true);
 
   private RocksStore(Tuning tuning, RocksDB db, List<ColumnFamilyHandle> handles) {
     this.tuning = tuning;
@@ -46,7 +45,7 @@ public final class RocksStore implements Store, AutoCloseable {
     for (int i = 0; i < handles.size(); i++) {
       families.put(Tuning.COLUMNS.get(i), handles.get(i));
     }
-    positionIterators = new IdleIterators(() -> db.newIterator(family(Column.GRAPH), onePosition));
+    positionScans = new PositionScans(options -> db.newIterator(family(Column.GRAPH), options));
     BatchEncoder encoder = new BatchEncoder(column -> family(column).getID());
     buffer = new WriteBuffer(encoder, tuning.arenaBytes(), this::writeEncoded);
   }
@@ -98,7 +97,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private Cursor scanStored(KeyRange range) {
     if (Tuning.liesInOnePosition(range)) {
-      return positionIterators.scan(range);
+      return positionScans.scan(range);
     }
     return scan(range, new ReadOptions());
   }
@@ -141,7 +140,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private void writeEncoded(byte[] batch) {
     try (WriteBatch encoded = new WriteBatch(batch)) {
       db.write(unlogged, encoded);
-      positionIterators.discard();
+      positionScans.renew();
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
@@ -217,7 +216,7 @@ public final class RocksStore implements Store, AutoCloseable {
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
       db.compactRange(family(column), from, to, options);
-      positionIterators.discard();
+      positionScans.renew();
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
@@ -253,10 +252,10 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void close() {
     buffer.close();
-    positionIterators.discard();
+    positionScans.close();
     db.close();
     unlogged.close();
-    onePosition.close();
+
     tuning.close();
   }
 }

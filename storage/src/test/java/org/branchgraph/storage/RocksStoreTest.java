@@ -161,6 +161,30 @@ class RocksStoreTest {
     }
   }
 
+  @Test
+  void scansOfSinglePositionsInAnyOrderSeeAllFiles() {
+    var expected = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    try (RocksStore store = open()) {
+      for (int file = 0; file < 12; file++) {
+        Batch batch = new Batch();
+        for (int i = 0; i < 2_000; i++) {
+          byte[] key = ByteBuffer.allocate(9).putLong(random.nextInt(3_000)).put(bytes(1)).array();
+          expected.put(key, bytes(100));
+          batch.put(Column.GRAPH, key, expected.get(key));
+        }
+        int cleared = random.nextInt(3_000);
+        batch.clear(KeyRange.ofPositions(Column.GRAPH, cleared, cleared + 20));
+        expected.subMap(position(cleared), position(cleared + 20)).clear();
+        store.write(batch);
+        store.flush();
+        for (int i = 0; i < 3_000; i++) {
+          int at = random.nextInt(3_000);
+          compareScan(store, KeyRange.ofPositions(Column.GRAPH, at, at + 1), expected);
+        }
+      }
+    }
+  }
+
   private RocksStore open() {
     return RocksStore.open(dir, 16 << 20, 2);
   }
