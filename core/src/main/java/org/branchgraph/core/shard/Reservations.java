@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * ends any deadlock, and the commit's own checks decide.
  */
 final class Reservations {
-  private static final long FIRST_TURN_MILLIS = 30;
+  /** Several round trips on a busy network: a turn that runs out early costs a retry. */
+  private static final long FIRST_TURN_MILLIS = 100;
+
   private static final long HURRIED_TURN_MILLIS = 10;
-  private static final int DOUBLINGS_MAX = 3;
+  private static final int DOUBLINGS_MAX = 1;
   private static final int QUEUE_MAX = 1024;
 
   /** Shorter than a gateway waits for an answer, so that it never takes a queue for a dead node. */
@@ -30,7 +32,7 @@ final class Reservations {
   private static final long ABSENCE_NANOS_MAX = 2_000_000_000;
 
   /** However often its owner reads again, a turn lasts at most so many of its lengths. */
-  private static final int LENGTHS_MAX = 4;
+  private static final int LENGTHS_MAX = 3;
 
   private static final Comparator<Claim> QUEUE_ORDER =
       Comparator.comparing((Claim claim) -> !claim.getHolding()).thenComparing(Claims.OLDEST_FIRST);

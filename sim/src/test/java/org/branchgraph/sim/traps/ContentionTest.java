@@ -30,31 +30,41 @@ class ContentionTest {
     Seeds.run(
         4,
         world -> {
-          SimBranch main =
-              SimCluster.start(world, SimSpec.of(6).withShards(6, 1)).client().branch("main");
-          List<String> ids = IntStream.range(0, ENTITIES).mapToObj(i -> "e" + i).toList();
-          main.write(tx -> ids.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
-          world.network().setDelay(1, 8);
-
-          List<Long> millis = new ArrayList<>();
-          List<Promise<Done>> work = new ArrayList<>();
-          for (int i = 0; i < SECONDS * EDITS_PER_SECOND; i++) {
-            work.add(world.start(() -> edit(world, main)));
-            if (i % EDITS_PER_TRANSFER == 0) {
-              work.add(world.start(() -> millis.add(transfer(world, main))));
-            }
-            world.sleep(1000 / EDITS_PER_SECOND);
-          }
-          Promise.awaitAll(work);
-
-          millis.sort(null);
+          List<Long> millis = play(world, 0);
           assertThat(millis.get(millis.size() * 9 / 10)).isLessThan(500);
-          world.network().heal();
-          assertThat(
-                  main.<Long>read(
-                      tx -> ids.stream().mapToLong(id -> tx.number(id, "amount")).sum()))
-              .isZero();
         });
+  }
+
+  @Test
+  void aBacklogOfTransfersDrainsWhileNewOnesCome() {
+    Seeds.run(4, world -> assertThat(play(world, 200).getLast()).isLessThan(SECONDS * 1000));
+  }
+
+  /** Returns the virtual time that each transfer took, sorted. */
+  private static List<Long> play(World world, int backlog) {
+    SimBranch main =
+        SimCluster.start(world, SimSpec.of(6).withShards(6, 1)).client().branch("main");
+    List<String> ids = IntStream.range(0, ENTITIES).mapToObj(i -> "e" + i).toList();
+    main.write(tx -> ids.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
+    world.network().setDelay(1, 8);
+
+    List<Long> millis = new ArrayList<>();
+    List<Promise<Done>> work = new ArrayList<>();
+    for (int i = 0; i < SECONDS * EDITS_PER_SECOND; i++) {
+      work.add(world.start(() -> edit(world, main)));
+      for (int n = i == 0 ? backlog : i % EDITS_PER_TRANSFER == 0 ? 1 : 0; n > 0; n--) {
+        work.add(world.start(() -> millis.add(transfer(world, main))));
+      }
+      world.sleep(1000 / EDITS_PER_SECOND);
+    }
+    Promise.awaitAll(work);
+
+    world.network().heal();
+    assertThat(main.<Long>read(tx -> ids.stream().mapToLong(id -> tx.number(id, "amount")).sum()))
+        .isZero();
+    millis.sort(null);
+
+    return millis;
   }
 
   private static void edit(World world, SimBranch main) {
