@@ -23,6 +23,7 @@ class TortureTest {
   void revivedGarbageSurvivesAndTheRestGoes() {
     JsonNode counts = torture("collector", "--seconds=10", "--scale=0.02", "--faults=kill");
     assertThat(counts.get("groups_collected").asInt()).isPositive();
+    assertThat(counts.get("weak_reads").asInt()).as("which partitions are judged by").isPositive();
   }
 
   @Test

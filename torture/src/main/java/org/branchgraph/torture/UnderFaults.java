@@ -2,7 +2,6 @@ package org.branchgraph.torture;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +90,11 @@ final class UnderFaults {
     }
     var revivals = new Revivals(recorder, database, retention, stage.scaled(20_000, 100));
     demandPerMinute(20, Evidence.GROUPS_KEPT, Evidence.GROUPS_COLLECTED);
-    runWithFaults(new ArrayList<>(revivals.loops(stage.scaled(100, 30), seeds)));
+    try (var transactions = new Transactions(recorder, database, seeds.split())) {
+      List<Runnable> loops = transactions.confinedReaders();
+      loops.addAll(revivals.loops(stage.scaled(100, 30), seeds));
+      runWithFaults(loops);
+    }
     deleteStrayForks();
     revivals.finish(() -> {});
     return least;

@@ -58,7 +58,7 @@ public final class Transactions implements AutoCloseable {
    * node's address.
    */
   public List<Runnable> loops() {
-    List<Runnable> loops = new ArrayList<>();
+    List<Runnable> loops = confinedReaders();
     Config config = database.config().withTimeout(Recorder.TIMEOUT);
     clients.put(AUDITOR, Database.connect(config));
     for (int i = 0; i < CLIENTS; i++) {
@@ -68,10 +68,8 @@ public final class Transactions implements AutoCloseable {
         loops.add(loop(name, THINK, (slot, random) -> transact(name, slot, random)));
       }
     }
-    for (String node : config.nodes().stream().limit(CONFINED_CLIENTS_MAX).toList()) {
-      clients.put(node, Database.connect(config.withNodes(List.of(node))));
+    for (String node : confinedNodes()) {
       loops.add(loop(node, THINK, (slot, random) -> transact(node, slot, random)));
-      loops.add(loop(node, READER_THINK, (slot, random) -> readWeakly(node, slot, random)));
     }
     SplittableRandom random = seeds.split();
     loops.add(
@@ -79,6 +77,21 @@ public final class Transactions implements AutoCloseable {
             "forking", FORK_GAP, () -> shelf.withAny(random, slot -> fork(slot, random))));
     loops.add(recorder.loop("deleting", FORK_GAP, () -> retireForksOver(FORKS_MAX)));
     return loops;
+  }
+
+  /** The part of {@link #loops} that shows that each node serves weak reads while it is cut off. */
+  public List<Runnable> confinedReaders() {
+    List<Runnable> loops = new ArrayList<>();
+    Config config = database.config().withTimeout(Recorder.TIMEOUT);
+    for (String node : confinedNodes()) {
+      clients.put(node, Database.connect(config.withNodes(List.of(node))));
+      loops.add(loop(node, READER_THINK, (slot, random) -> readWeakly(node, slot, random)));
+    }
+    return loops;
+  }
+
+  private List<String> confinedNodes() {
+    return database.config().nodes().stream().limit(CONFINED_CLIENTS_MAX).toList();
   }
 
   /** One loop that syncs, and one that reads the mirrors meanwhile. */
