@@ -26,11 +26,39 @@ loaded machine:
 | `main`, two `get`s | 33 (2.7 s) | 67 (0.9 s) | 24 |
 | `main`, one `get_many` | 57 | 82 | |
 
+**Wrong guess: the cliff was the turns' capacity.** `main-only.json` at 8,000 commits/s sends only 50 strong
+transactions a second to its hottest entity, yet their p99 was 16.8 s, and 22% of attempts were retries. A read of
+four entities took its turns at three and queued at the fourth. Those three ran out meanwhile, weak writers went in,
+and the retry queued again with longer turns, which others then waited behind.
+
+Now a read takes only turns that are free. If one is not, the younger transaction gives back what it took and queues
+with empty hands; the older keeps its turns and goes to the front. Same load, one run each:
+
+| | Weak edit p99 | Strong p50 | Strong p99 | Retries |
+| --- | --- | --- | --- | --- |
+| Holding while queuing | 210 ms | 108 ms | 16.8 s | 22% |
+| Empty hands | 8 ms | 4.7 ms | 20 ms | 1.5% |
+
+Variants, in `ContentionTest` (up to 8 ms a message, means of four seeds, virtual ms). The backlog is 300 transfers at once.
+
+| Variant | Steady p90 | Backlog: slowest | Attempts for 674 transfers |
+| --- | --- | --- | --- |
+| Turns of 30 ms | 142 | 18,300 | 870 |
+| The older gives its turns back too | 194 | 20,200 | 883 |
+| No cutting short by an older waiter | 164 | 19,500 | 833 |
+| **Turns of 100 ms** | 86 | 13,500 | 750 |
+| Those, and no cutting short | 84 | 15,200 | 705 |
+
+The price of 100 ms is that a client that thinks between its read and its commit keeps writers of a busy entity
+waiting that long. A shard on a long beat also proposes at once while someone waits for a lock; that was reasoned,
+not timed alone.
+
 **What turns cannot do.** In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong
 transactions read it. Each holds it for a client round trip, a prepare and a decision. At 10 ms a turn
 that is 100 such transactions a second, or about 16,000 commits a second for the whole mix at full
-saturation, and far less within a p99 of 50 ms. Two ways out were considered and not built:
+saturation, and far less within a p99 of 50 ms. Three ways out were considered and not built:
 
+- Turns that readers share would help only the half that does not write, and a first attempt does not say which it is.
 - Reading single props would end the conflicts with weak writers, but not those among the transfers.
 - Committing in the past, below the blind writes, fails because weak readers keep raising the stamp that
   the leader has promised.

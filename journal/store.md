@@ -15,6 +15,35 @@ column's buffer many times while another barely fills, and checks that they come
 The price: the fullest column makes all three flush, so the others write small files; and the Raft
 log can be cut only behind a flush.
 
+## Sorting writes before RocksDB sees them
+
+Inserting into RocksDB's skip list took 13.6% of the nodes' CPU at 77,000 commits/s, 1.9 µs a record, and all of
+it on the lanes. The time was in cache misses: on these machines a chase through 8 MB takes up to 150 ns a step.
+
+| Option | Finding |
+| --- | --- |
+| Smaller write buffers in RocksDB | Measured earlier: half the cost of a put, and as much more in compaction |
+| Its hash and vector memtables | By their documentation, a scan in key order copies and sorts all of one. The collector scans all the time. Not tried |
+| Our own files, ingested | The Java API has no atomic ingestion into several columns, which recovery rests on. Not tried |
+| Followers that put off applying | A leader's cache miss would have to apply the backlog on its lane. Not tried |
+| **A buffer in Java, drained sorted** | 3.1% in the first profile, 5 to 8% in later ones at 100,000 commits/s, and off the lanes |
+
+The buffer chains changes by position, so a read of one entity merges a few of them over RocksDB's cursor. A scan
+that would have to merge thousands drains the buffer instead.
+
+Three things went wrong on the way.
+
+- The collector opens a cursor for each page, so it drained the buffer many times a second, and the sorting gained
+  little: its workers spent 4.5% of the CPU on inserts. It now settles the store once and reads what RocksDB has.
+- Arenas were made anew, on the guess that G1 frees large arrays at once. It does not once an old object points
+  to them, and marking ran every few seconds, for 6% of the CPU in a small heap. Two arenas now take turns.
+- Scans of one position had a prefix filter but no upper bound. A seek that found nothing then walked over every
+  cleared range beyond it. After 3,000 branches were erased, single seeks stalled lanes for 20 ms, and the rate
+  search fell from 76,000 to 30,000 commits/s. A watchdog that printed the stack of slow lane tasks found it.
+
+Iterators for such scans are kept between writes, since making one was a third of a seek. Compactions no longer
+move old content (1.5% of the CPU); it is repacked only when 35% of it is dead.
+
 ## Smaller choices
 
 None of these was measured against its alternative; the reasons are from how RocksDB works.
