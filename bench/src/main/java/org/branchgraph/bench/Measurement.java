@@ -45,7 +45,7 @@ final class Measurement {
     this.findings = findings;
     this.result = result;
     this.progress = progress;
-    this.seeds = new SplittableRandom(workload.seed() * 1_000_003 + team.part());
+    this.seeds = new SplittableRandom(workload.seed() * 1_000_003 + team.salt());
   }
 
   /** The period that counts, and the branches that it ran on. */

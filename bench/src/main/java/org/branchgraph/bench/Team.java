@@ -24,12 +24,14 @@ final class Team implements AutoCloseable {
   private static final String GAVE_UP = "gave-up";
   private static final int PIECE_BYTES = 8 << 20;
 
+  private final String run;
   private final int part;
   private final int parts;
   private final @Nullable Branch notes;
   private int meetings;
 
   Team(Database database, String run, int part, int parts) {
+    this.run = run;
     this.part = part;
     this.parts = parts;
     this.notes = parts == 1 ? null : Patience.get(() -> forkOrFind(database, run + "-notes"));
@@ -46,6 +48,11 @@ final class Team implements AutoCloseable {
 
   int part() {
     return part;
+  }
+
+  /** Differs between runs, so that one does not write the values that another left on main. */
+  long salt() {
+    return (long) run.hashCode() * parts + part;
   }
 
   boolean owns(long item) {
