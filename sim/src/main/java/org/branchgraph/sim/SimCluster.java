@@ -23,8 +23,10 @@ public final class SimCluster {
 
   private static final int SEEDS_MAX = 3;
 
-  /** Never reached, because the cache library evicts at random. */
   private static final long CACHE_BYTES = 64 << 20;
+
+  /** For every other seed, so that rows and pages are evicted all the time. */
+  private static final long SMALL_CACHE_BYTES = 32 << 10;
 
   private static final long HEALING_MILLIS_MAX = 180_000;
   private static final long STATUS_PAUSE_MILLIS = 200;
@@ -65,7 +67,7 @@ public final class SimCluster {
             spec.nodes(),
             spec.rules(),
             ADMIN_TOKEN,
-            CACHE_BYTES);
+            world.seed() % 2 == 0 ? SMALL_CACHE_BYTES : CACHE_BYTES);
     SimNode node =
         new SimNode(world.newHost(peerAddress(index)), settings, replication, spec.lanes());
     nodes.add(node);

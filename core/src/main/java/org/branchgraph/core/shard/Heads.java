@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -28,7 +30,9 @@ final class Heads {
   private static final int SURVEY_STEPS_PER_TURN = 128;
   private static final int SURVEY_STEPS_MAX = 1 << 20;
   private static final long SURVEY_PAUSE_MILLIS = 5;
-  private static final int CHANGES_PER_BUDGET_CHECK = 16_384;
+
+  /** The budget is checked again after changes that could fill about a sixteenth of it. */
+  private static final int BUDGET_BYTES_PER_CHANGE = 4096;
 
   private static final Side[] SIDES = Side.values();
 
@@ -40,8 +44,8 @@ final class Heads {
   private final LongSupplier budgetBytes;
   private final Int2ObjectMap<LayerHead[]> layers = new Int2ObjectOpenHashMap<>();
   private long nextSurveyTurnNanos;
-  private int changes;
-  private int sheddings;
+  private long changesBeforeCheck;
+  private boolean ageing;
 
   Heads(Lane lane, Store store, Shard shard, LongSupplier budgetBytes) {
     presence = new Presence(lane, budgetBytes);
@@ -162,26 +166,33 @@ final class Heads {
   }
 
   private void noteChanges(int count) {
-    changes += count;
-    if (changes < CHANGES_PER_BUDGET_CHECK) {
+    changesBeforeCheck -= count;
+    if (changesBeforeCheck > 0 || ageing) {
       return;
     }
-    changes = 0;
     long budget = budgetBytes.getAsLong();
-    long before = bytes();
-    if (before <= budget) {
-      return;
-    }
-    int quarter = sheddings++ & 3;
-    heads().forEach(head -> head.shed(quarter));
-    // If that freed little, then the bare hashes are what fills the budget.
-    if (bytes() > budget - budget / 16) {
+    changesBeforeCheck = budget / BUDGET_BYTES_PER_CHANGE;
+    long left = budget - tables().mapToLong(RowTable::droppedBytes).sum();
+    if (left < budget / 2) {
       heads().forEach(LayerHead::clear);
+    } else if (tables().mapToLong(RowTable::youngBytes).sum() > left / 2) {
+      age();
     }
   }
 
-  private long bytes() {
-    return heads().mapToLong(LayerHead::bytes).sum();
+  private void age() {
+    ageing = true;
+    List<Supplier<Runnable>> steps = tables().map(RowTable::age).toList();
+    lane.offload(() -> steps.stream().map(Supplier::get).toList())
+        .onDone(
+            done -> {
+              done.await().forEach(Runnable::run);
+              ageing = false;
+            });
+  }
+
+  private Stream<RowTable> tables() {
+    return heads().map(LayerHead::rows);
   }
 
   private Stream<LayerHead> heads() {

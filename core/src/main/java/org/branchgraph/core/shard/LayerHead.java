@@ -1,7 +1,5 @@
 package org.branchgraph.core.shard;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectIterator;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.store.Column;
@@ -15,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * a hash that is not here has no record, which is so for most reads of a fork.
  */
 final class LayerHead {
-
-  private static final int SLOT_BYTES = 32;
 
   /** An edit walks the whole row, so many in a run cost more than reading a large one again. */
   private static final int LARGE_ROW_BYTES = 32 << 10;
@@ -32,10 +28,10 @@ final class LayerHead {
   private final Store store;
   private final int layer;
   private final Side side;
-  private final Int2ObjectOpenHashMap<byte[]> rows = new Int2ObjectOpenHashMap<>(4);
+  private RowTable rows = new RowTable();
   private boolean surveying = true;
   private boolean complete;
-  private long bytes;
+
   private int unreadEdits;
 
   LayerHead(Store store, int layer, Side side) {
@@ -44,8 +40,8 @@ final class LayerHead {
     this.side = side;
   }
 
-  long bytes() {
-    return bytes;
+  RowTable rows() {
+    return rows;
   }
 
   /** The row at a hash, read from the store if need be; null if it is too large to keep. */
@@ -55,7 +51,7 @@ final class LayerHead {
     byte[] row = known(hash);
     if (row == UNLOADED) {
       row = load(hash);
-      set(hash, row);
+      rows.put(hash, row);
     }
     return row == TOO_LARGE ? null : row;
   }
@@ -64,7 +60,7 @@ final class LayerHead {
     byte[] row = toEdit(hash);
     if (row.length > 0) {
       boolean fits = row.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
-      set(hash, fits ? Row.with(row, key, value) : TOO_LARGE);
+      rows.put(hash, fits ? Row.with(row, key, value) : TOO_LARGE);
     } else if (surveying) {
       found(hash);
     }
@@ -72,24 +68,24 @@ final class LayerHead {
 
   /** As {@link #put}, but leaves a new row in the store. */
   void putWithoutAdding(int hash, byte[] key, byte[] value) {
-    if (rows.containsKey(hash)) {
+    if (rows.get(hash) != null) {
       put(hash, key, value);
     } else if (complete || surveying) {
-      set(hash, UNLOADED);
+      rows.put(hash, UNLOADED);
     }
   }
 
   void delete(int hash, byte[] key) {
     byte[] row = toEdit(hash);
     if (row.length > 0 && Row.has(row, key)) {
-      set(hash, UNLOADED);
+      rows.put(hash, UNLOADED);
     }
   }
 
   /** The survey, or a write during it, met a record at this hash. */
   void found(int hash) {
-    if (!rows.containsKey(hash)) {
-      set(hash, UNLOADED);
+    if (rows.get(hash) == null) {
+      rows.put(hash, UNLOADED);
     }
   }
 
@@ -98,23 +94,9 @@ final class LayerHead {
     surveying = false;
   }
 
-  /** Drops the rows whose hashes end in these two bits. Those in use are soon read again. */
-  void shed(int quarter) {
-    ObjectIterator<Int2ObjectOpenHashMap.Entry<byte[]>> each =
-        rows.int2ObjectEntrySet().fastIterator();
-    while (each.hasNext()) {
-      Int2ObjectOpenHashMap.Entry<byte[]> entry = each.next();
-      if ((entry.getIntKey() & 3) == quarter && entry.getValue().length > 0) {
-        bytes -= entry.setValue(UNLOADED).length;
-      }
-    }
-  }
-
   /** Forgets all, even which hashes are empty. */
   void clear() {
-    rows.clear();
-    rows.trim();
-    bytes = 0;
+    rows = new RowTable();
     endSurvey(false);
   }
 
@@ -122,19 +104,18 @@ final class LayerHead {
     byte[] row = known(hash);
     if (row.length > LARGE_ROW_BYTES && ++unreadEdits > UNREAD_EDITS_MAX) {
       unreadEdits = 0;
-      set(hash, UNLOADED);
+      rows.put(hash, UNLOADED);
       return UNLOADED;
     }
     return row;
   }
 
   private byte[] known(int hash) {
-    return rows.getOrDefault(hash, complete ? Row.EMPTY : UNLOADED);
-  }
-
-  private void set(int hash, byte[] row) {
-    byte[] former = rows.put(hash, row);
-    bytes += row.length + (former == null ? SLOT_BYTES : -former.length);
+    byte[] row = rows.get(hash);
+    if (row != null) {
+      return row;
+    }
+    return complete && !rows.wasDropped(hash) ? Row.EMPTY : UNLOADED;
   }
 
   private byte[] load(int hash) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * takes no lock and writes nothing shared. A general cache cost twice the misses in memory.
  */
 public final class InheritedCache {
+  /** The filters are evicted at random, which no simulated run may come to. */
+  private static final int FILTER_BYTES_MIN = 4 << 20;
+
   private static final int WAYS = 4;
   private static final int BYTES_PER_SLOT = 400;
   private static final int ENTRY_OVERHEAD_BYTES = 80;
@@ -84,7 +87,7 @@ public final class InheritedCache {
   private final long entryBytesMax;
 
   public InheritedCache(long bytes) {
-    filters = new LayerFilters(bytes / 8);
+    filters = new LayerFilters(Math.max(FILTER_BYTES_MIN, bytes / 8));
     freeBytes = new AtomicLong(bytes - bytes / 8);
     entryBytesMax = bytes / 16;
     int wanted = Math.clamp(bytes / BYTES_PER_SLOT, WAYS, 1 << 28);
