@@ -72,6 +72,22 @@ model that had written none of them.
 | 5d02487 | A link that came and went in a fork does not count as a change | Sound: once pruned it leaves the fork no record, so its ends are only inherited. |
 | 378bc12, fbd303c, dc88e6c, 9efc16b, 1a685cb | What is corrupted, counted or staged | Sound: as strict or stricter. |
 
+### The changes since 59d8d78
+
+Another model, which had written none of the code, read every change to an existing test since that commit.
+None had to be restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ModelTest` (5d02487) | Garbage may stay in a fork if its only change there was a link that came and went | Rightly corrected. Such a link leaves no record once it is pruned, so its ends take no space in the fork. The exception needs the link to be absent both at the fork and at the end, and lasts one round, after which every entity is written. Nothing that lives may go, as before. At 59d8d78 young forks were not checked for garbage at all, so the test is stricter than it was. |
+| `Campaign`, `History`, `AvailabilityTest` | The restorations in the table above | Stricter. `History` now passes over a transaction without a snapshot, which has read nothing. Slow disks joined the faults under which lag is judged. |
+| `TallyTest` | Its test of the rate search went | Moved to `RateSearchTest`, with the same 92% bound and more cases. |
+| `TransportTest` | Expects the next wire version, not 2 | As strict. |
+| `TestNode` | A failure can be expected | As strict: only `AbsentWitnessTest` sets that, and it then asserts the failure. |
+| `RouteTest`, `PlacementTest`, `OutlineTest`, `Staged`, `ScriptedNode`, `GrpcServerTest`, `StewardTest`, `FileCommandsTest` | New signatures, or a helper moved | No assertion changed. |
+| `torture` | Two new faults; a holder's own snapshot is counted | Stricter. |
+| `torture collector` | It demanded weak reads of each node during a partition, and sent none | A wrong test: any partition failed it, which showed only where `nft` is installed. The demand stays, and the scenario now has the readers. |
+
 ## Planted bugs
 
 One at a time, in a scratch copy. "Named" is the staged tests, at their usual seeds. "Campaign" is its
