@@ -85,6 +85,27 @@ class SmallHeapTest {
     }
   }
 
+  @Test
+  void aLeaderCachesOnlyItsShareOfEntitiesWithLargeProps() {
+    try (LocalCluster cluster = start("192m");
+        Database db = connect(cluster)) {
+      Branch fork = db.branch("main").fork("series");
+      Map<String, Object> props = Map.of("series", MEBIBYTE.substring(0, 400 << 10));
+      for (int i = 0; i < 600; i += 4) {
+        Transaction tx = fork.transaction(WEAK);
+        for (int gauge = i; gauge < i + 4; gauge++) {
+          tx.create("gauge/" + gauge, "Gauge", props);
+        }
+        tx.commit();
+      }
+      for (int i = 0; i < 600; i++) {
+        String id = "gauge/" + i;
+        assertThat(fork.run(STRONG, tx -> tx.get(id)).orElseThrow().props()).isEqualTo(props);
+      }
+      assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
+    }
+  }
+
   private static LocalCluster start(String heap) {
     return LocalCluster.temporary(
         ClusterSpec.defaults().withPort(Ports.freeFor(3)).withJvmOptions(List.of("-Xmx" + heap)));

@@ -31,8 +31,8 @@ final class Heads {
   private static final int SURVEY_STEPS_MAX = 1 << 20;
   private static final long SURVEY_PAUSE_MILLIS = 5;
 
-  /** The budget is checked again after changes that could fill about a sixteenth of it. */
-  private static final int BUDGET_BYTES_PER_CHANGE = 4096;
+  /** The budget is checked each time that the rows have grown by this part of it. */
+  private static final int CHECKS_PER_BUDGET = 16;
 
   private static final Side[] SIDES = Side.values();
 
@@ -44,7 +44,7 @@ final class Heads {
   private final LongSupplier budgetBytes;
   private final Int2ObjectMap<LayerHead[]> layers = new Int2ObjectOpenHashMap<>();
   private long nextSurveyTurnNanos;
-  private long changesBeforeCheck;
+  private long bytesBeforeCheck;
   private boolean ageing;
 
   Heads(Lane lane, Store store, Shard shard, LongSupplier budgetBytes) {
@@ -64,7 +64,7 @@ final class Heads {
     if (!Spans.isWithinEntity(span)) {
       return null;
     }
-    noteChanges(1);
+    keepBudget();
     LayerHead[] sides = sides(layer);
     int hash = (int) Keys.hash(span.getFrom());
     int parts = Spans.parts(span);
@@ -112,7 +112,7 @@ final class Heads {
         }
       }
     }
-    noteChanges(batch.changes().size());
+    keepBudget();
   }
 
   /** Frees the memory and ends the surveys. */
@@ -125,7 +125,7 @@ final class Heads {
     if (sides == null) {
       sides =
           Arrays.stream(SIDES)
-              .map(side -> new LayerHead(store, layer, side))
+              .map(side -> new LayerHead(store, layer, side, this::grew))
               .toArray(LayerHead[]::new);
       layers.put(layer, sides);
       long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
@@ -165,13 +165,16 @@ final class Heads {
         () -> survey(layer, sides, left, stepsSoFar + SURVEY_STEPS_PER_TURN));
   }
 
-  private void noteChanges(int count) {
-    changesBeforeCheck -= count;
-    if (changesBeforeCheck > 0 || ageing) {
+  private void grew(int bytes) {
+    bytesBeforeCheck -= bytes;
+  }
+
+  private void keepBudget() {
+    if (bytesBeforeCheck > 0 || ageing) {
       return;
     }
     long budget = budgetBytes.getAsLong();
-    changesBeforeCheck = budget / BUDGET_BYTES_PER_CHANGE;
+    bytesBeforeCheck = budget / CHECKS_PER_BUDGET;
     long left = budget - tables().mapToLong(RowTable::droppedBytes).sum();
     if (left < budget / 2) {
       heads().forEach(LayerHead::clear);

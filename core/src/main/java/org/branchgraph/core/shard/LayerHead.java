@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import java.util.function.IntConsumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.store.Column;
@@ -28,16 +29,19 @@ final class LayerHead {
   private final Store store;
   private final int layer;
   private final Side side;
-  private RowTable rows = new RowTable();
+  private final IntConsumer growth;
+  private RowTable rows;
   private boolean surveying = true;
   private boolean complete;
 
   private int unreadEdits;
 
-  LayerHead(Store store, int layer, Side side) {
+  LayerHead(Store store, int layer, Side side, IntConsumer growth) {
     this.store = store;
     this.layer = layer;
     this.side = side;
+    this.growth = growth;
+    rows = new RowTable(growth);
   }
 
   RowTable rows() {
@@ -96,7 +100,7 @@ final class LayerHead {
 
   /** Forgets all, even which hashes are empty. */
   void clear() {
-    rows = new RowTable();
+    rows = new RowTable(growth);
     endSurvey(false);
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RowTable {
   private static final int SLOT_BYTES = 32;
 
+  private final IntConsumer growth;
   private Int2ObjectMap<byte[]> young = new Int2ObjectOpenHashMap<>(4);
   private long youngBytes;
 
@@ -24,6 +26,13 @@ final class RowTable {
 
   /** Sorted. */
   private int[] dropped = {};
+
+  /**
+   * @param growth told by how many bytes each row changes the young generation
+   */
+  RowTable(IntConsumer growth) {
+    this.growth = growth;
+  }
 
   long youngBytes() {
     return youngBytes;
@@ -44,7 +53,9 @@ final class RowTable {
 
   void put(int hash, byte[] row) {
     byte[] former = young.put(hash, row);
-    youngBytes += row.length + (former == null ? SLOT_BYTES : -former.length);
+    int more = row.length + (former == null ? SLOT_BYTES : -former.length);
+    youngBytes += more;
+    growth.accept(more);
   }
 
   boolean wasDropped(int hash) {
