@@ -34,12 +34,15 @@ final class Attendance {
     }
     unbrokenUntil = lane.deadline(BREAK_MILLIS_MAX);
     for (NodeRow node : census.nodes()) {
-      boolean answered = census.report(node.getAddress()) != null;
+      NodeReport report = census.report(node.getAddress());
+      boolean answered = report != null;
+      if (report == null || report.getOverloaded()) {
+        returning.put(node.getAddress(), lane.deadline(RETURN_MILLIS));
+      }
       if (answered) {
         silentSinceNanos.remove(node.getAddress());
       } else {
         silentSinceNanos.putIfAbsent(node.getAddress(), lane.nanos());
-        returning.put(node.getAddress(), lane.deadline(RETURN_MILLIS));
       }
       long patience =
           census.isRetired(node) ? RETIRED_SILENCE_MILLIS : census.rules.getAbsentAfterMillis();
@@ -49,7 +52,7 @@ final class Attendance {
     }
   }
 
-  /** The nodes that have missed a survey of late. */
+  /** The nodes that have missed a survey of late, or were overloaded. */
   Set<String> returning() {
     returning.values().removeIf(Deadline::passed);
     return Set.copyOf(returning.keySet());

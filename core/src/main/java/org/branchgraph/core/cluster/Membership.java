@@ -187,7 +187,11 @@ public final class Membership {
             .setTimings(timings.get())
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
     Deadline patience = lane.deadline(SITE_MILLIS);
-    reports.stream().map(site -> site.ask(rules)).toList().forEach(each -> each.endsBy(patience));
+    for (Promise<?> answer : reports.stream().map(site -> site.ask(rules)).toList()) {
+      if (!answer.endsBy(patience)) {
+        report.setOverloaded(true);
+      }
+    }
     for (SiteReports site : reports) {
       for (ReplicaReport replica : site.latest()) {
         Member member = hosting.member(replica.getGroup());

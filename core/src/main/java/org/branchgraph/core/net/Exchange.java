@@ -38,7 +38,8 @@ public final class Exchange {
         Frame header = Frame.of(frame);
         if (header.type() == Frame.REQUEST) {
           Rpc rpc = endpointFor(header.slot());
-          rpc.lane().execute(() -> rpc.answer(node, header, frame));
+          long arrivedNanos = rpc.lane().nanos();
+          rpc.lane().execute(() -> rpc.answer(node, header, frame, arrivedNanos));
         } else if (header.callerLane() < endpoints.size()) {
           Rpc rpc = endpoints.get(header.callerLane());
           rpc.lane().execute(() -> rpc.answered(header, frame));

@@ -10,18 +10,19 @@ import java.nio.ByteBuffer;
 import org.branchgraph.core.runtime.Failure;
 
 /**
- * The header of a call or its answer: {@code type(1) lane(1) call(8) code(4) slot(4)}. The code is
- * a request's method, or a failure's kind.
+ * The header of a call or its answer: {@code type(1) lane(1) call(8) code(4) slot(4) patience(4)}.
+ * The code is a request's method, or a failure's kind. The patience is how long the caller waits,
+ * in milliseconds.
  */
-record Frame(byte type, int callerLane, long call, int code, int slot) {
+record Frame(byte type, int callerLane, long call, int code, int slot, int patienceMillis) {
   static final byte REQUEST = 0;
   static final byte REPLY = 1;
   static final byte FAILURE = 2;
-  static final int BYTES = 18;
+  static final int BYTES = 22;
 
   static Frame of(byte[] frame) {
     ByteBuffer in = ByteBuffer.wrap(frame);
-    return new Frame(in.get(), in.get(), in.getLong(), in.getInt(), in.getInt());
+    return new Frame(in.get(), in.get(), in.getLong(), in.getInt(), in.getInt(), in.getInt());
   }
 
   byte[] with(MessageLite body) {
@@ -36,13 +37,13 @@ record Frame(byte type, int callerLane, long call, int code, int slot) {
   }
 
   byte[] reply(MessageLite body) {
-    return new Frame(REPLY, callerLane, call, 0, slot).with(body);
+    return new Frame(REPLY, callerLane, call, 0, slot, 0).with(body);
   }
 
   byte[] reply(Failure failure) {
     byte[] message = failure.getMessage().getBytes(UTF_8);
     @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the wire format.
-    Frame header = new Frame(FAILURE, callerLane, call, failure.kind().ordinal(), slot);
+    Frame header = new Frame(FAILURE, callerLane, call, failure.kind().ordinal(), slot, 0);
     return header.start(message.length).put(message).array();
   }
 
@@ -54,6 +55,11 @@ record Frame(byte type, int callerLane, long call, int code, int slot) {
 
   private ByteBuffer start(int bodyBytes) {
     ByteBuffer out = ByteBuffer.allocate(BYTES + bodyBytes);
-    return out.put(type).put((byte) callerLane).putLong(call).putInt(code).putInt(slot);
+    return out.put(type)
+        .put((byte) callerLane)
+        .putLong(call)
+        .putInt(code)
+        .putInt(slot)
+        .putInt(patienceMillis);
   }
 }

@@ -22,6 +22,9 @@ import org.branchgraph.core.runtime.Promise;
 public final class Rpc {
   private static final long EXPIRY_SLACK_NANOS = 25_000_000;
 
+  /** A call made as its caller's time runs out may still tidy something up. */
+  private static final int PATIENCE_MILLIS_MIN = 500;
+
   /** Runs in a fiber of its own. A {@link Failure} that it throws reaches the caller. */
   @FunctionalInterface
   public interface Handler<Q, R> {
@@ -87,8 +90,10 @@ public final class Rpc {
       String node, int slot, Method<Q, R> method, Q request, Deadline deadline) {
     if (!node.equals(self())) {
       Call<R> call = register(node, method, deadline);
+      int patience = Math.clamp(deadline.millisLeft(), PATIENCE_MILLIS_MIN, Integer.MAX_VALUE);
       network.send(
-          node, new Frame(Frame.REQUEST, laneIndex, lastCall, method.id(), slot).with(request));
+          node,
+          new Frame(Frame.REQUEST, laneIndex, lastCall, method.id(), slot, patience).with(request));
       return call.result();
     }
     Rpc target = localEndpoints.apply(slot);
@@ -129,7 +134,14 @@ public final class Rpc {
     return service;
   }
 
-  void answer(String node, Frame header, byte[] frame) {
+  /**
+   * Drops a request whose caller has given up, as the network might have. Serving it would only
+   * delay the caller's next try, and a lane that had once fallen behind would never catch up.
+   */
+  void answer(String node, Frame header, byte[] frame, long arrivedNanos) {
+    if (lane.nanos() - arrivedNanos > header.patienceMillis() * 1_000_000L) {
+      return;
+    }
     lane.<MessageLite>spawn(() -> service(header.code()).handle(header.slot(), frame))
         .onDone(
             done -> {
