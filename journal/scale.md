@@ -1,9 +1,13 @@
 # Running on separate machines
 
 The simulation had shown 1,000 idle nodes. The question was what real machines, real latency and the
-whole offered load would break. The figures that stand are in [docs/scale.md](../docs/scale.md).
+whole offered load would break. The figures that stand are in [docs/scale.md](../docs/scale.md). There
+were three rounds: up to 1,000 nodes before 59d8d78, 15 to 300 nodes with the night's own skew, and a hunt for
+the overload that the second round left behind.
 
-## Faults first
+## First round: up to 1,000 nodes
+
+### Faults first
 
 Two runs on six machines, `torture` beside the night mix, lost nothing and gave no wrong answer. The
 first still failed: two of the auditor's reads "stalled" for 6 and 10 s while a majority was down. The
@@ -12,14 +16,14 @@ auditor had the default timeout of 10 s and was judged against the 3 s of the ot
 after all the changes below. That repeat committed under half as many transactions as the first; it had
 other machines and a later build, and I did not find out which was the cause.
 
-## A branch on several shards had one gateway for each client
+### A branch on several shards had one gateway for each client
 
 A node recommended a better node only for a branch on one shard. All of a generator's work on `main`,
 and on any hot fork that had been split, went through its home node. I found this by reading, and did
 not measure the old way. A busy Java client now asks for the leaders of the branch's hash ranges, and
 sends each transaction to the leader of its first entity. That spreads the work, and saves a hop.
 
-## The recovery of wide commits fed on itself
+### The recovery of wide commits fed on itself
 
 The first run on 200 nodes never finished loading. Each of 192 commits in flight had a prepare on
 nearly all 200 shards. A participant that hears no decision for a second asks all the others, so once
@@ -38,24 +42,24 @@ change, and about 10 times after; the test allows 16. A first staging on 8 nodes
 
 `main` now starts on at most 256 shards, because a fork calls every one of them.
 
-## The balancer moved the wrong thing
+### The balancer moved the wrong thing
 
 A hot fork makes its node heavy, and the balancer answered by copying away the replicas of `main` on
 that node: 146 copies in the first 20 s of the mix on 200 nodes. A large shard now moves only for much
 load, or if that evens the disks. It made no difference to latency that I could see (weak p99 52 ms
 before, 66 ms after); disk writes fell from 22 to 14 KB a commit. I kept it because those shards are
-four times as large on 1,000 nodes. Empty shards are still shuffled too freely: 1,341 copies while
-the large basin was loading.
+four times as large on 1,000 nodes. Empty shards were shuffled too freely, 1,341 copies while
+the large basin was loading; since 6e0271f idle shards move only to even their numbers.
 
-## Strong transactions on the hottest entities: not solved
+### Strong transactions on the hottest entities
 
-With the skew of `night.json` the strong p99 is 46 ms on 50 nodes and 10 s on 200. Transactions that
-read a busy entity take turns at it. A turn lasts two or three round trips, a transaction that waits at
-one shard wastes its turn at another, and past some rate the queue only grows.
+With the skew of `night.json` the strong p99 was 46 ms on 50 nodes and 10 s on 200. Transactions that
+read a busy entity take turns at it. A turn lasts two or three round trips, a transaction that waited at
+one shard wasted its turn at another, and past some rate the queue only grew.
 
 My guess was that what one shard had answered went stale while the read queued at another. Moving the
 snapshot forward after the wait gave 10.2 s against 11.7 s, which is nothing, and I dropped it. The
-simulation shows the same cliff with 6 shards, 40 transactions and 600 weak edits a second over 300
+simulation showed the same cliff with 6 shards, 40 transactions and 600 weak edits a second over 300
 skewed entities:
 
 | Added delay of each message | Variant | p90, two seeds |
@@ -67,21 +71,21 @@ skewed entities:
 | Up to 8 ms | 40 ms, not 10, before an older waiter ends a turn | 7.2, 1.8 s |
 | Up to 8 ms | No barrier on later retries | 8.9, 9.1 s |
 
-No mix of these helped either. Half of these transactions only read the entity that they queue for, so
-turns that readers can share are what I would try next.
+No mix of these helped either, and my next guess, turns that readers share, was not the cure. Queuing with empty
+hands was ([contention.md](contention.md)): the strong p99 on 200 nodes fell to 30 ms.
 
-## 1,000 nodes
+### 1,000 nodes
 
 **What broke first was a cold start of the load.** The hottest of 3,000 branches gets a twentieth of
 all work, 20,000 operations a second, on a node with one data lane. Offered that at once, the node
-stopped answering the steward, and the steward splits only shards whose replicas all answer. Some shards
+stopped answering the steward, and the steward split only shards whose replicas all answered. Some shards
 stayed that way until the load ended. Only 160,000 of 205,000 commits a second got through, and the
 median edit took over 100 ms, although the typical node used half a core. I do not know why the median
 suffered so.
 
 I changed the generator, not the cluster: `ramp_seconds` raises the load evenly, the hot branches split
-on the way up, and the full rate then held. The proper fix is for an overloaded leader to keep reporting
-and to shed work, or to split by itself.
+on the way up, and the full rate then held. The proper fix came with 6e0271f: a node reports however far
+behind its lanes are, and a hot shard needs only a majority to be split. The run on 300 nodes needed no ramp.
 
 **The skew of `night.json` cannot last at this rate.** The mix adds links to the entities that it reads,
 and a read returns all of them. By arithmetic, the hottest entity of the hottest branch would gain 90
@@ -92,20 +96,41 @@ nodes, and I stopped it and compared fixed numbers of clients.
 
 **The sync was not run.** The partner could not hold `main`, so eight forks of the empty `main` were to
 get 750,000 records each from `import`. On 200 nodes one such import had taken 18 s. Here they wrote
-nothing for about four minutes, and by then the machine time was spent. My guess is that the import's
-look at whether its branch is empty walks past all 40 million newer entities of the parent.
+nothing for about four minutes, and by then the machine time was spent. The import's
+look at whether its branch was empty walked past all 40 million newer entities of the parent, and it no longer
+looks ([import.md](import.md)).
 
 **Two things that I could not explain.** Just after the heal, all five nodes of one host that had not
 been cut off did not answer for some seconds. And the last pass of the run ended about two minutes after
 the load did; it may have been waiting for those imports.
 
-## Cold nodes
+### Cold nodes
 
 Going from 3 to 12 to 6 nodes lost nothing, but p99 rose from about 16 ms to 0.9 s and then to 7.6 s.
 The handovers took under 0.3 s. The worst spell began when one node that had never led took two busy
-shards at once, on two cores that its JIT compiler also needed. Handing load to a cold node gradually
-is not built.
+shards at once, on two cores that its JIT compiler also needed. A node now warms itself up first
+([cold-nodes.md](cold-nodes.md)).
+
+## Second round: 15 to 300 nodes, with the real skew
+
+The logs of these runs are lost, so this rests on the figures in the manual and on the commits.
+
+A thousand nodes had cost 740 core-hours, so this round kept the load for each node and stopped at 300. That tests
+the hottest branch at about a third of its full rate, and is the main thing that the round does not show.
+
+| Seen | Changed | Then |
+| --- | --- | --- |
+| After a heal the steward took the hosts that had been cut off for light ones, and handed them shards while they worked off their backlog | No work for a node within 15 s of a missed survey (2cde46b) | Not timed alone |
+| On 200 nodes, a strong p99 of 10 s for 75 s after the partition. Turns of 30 ms ran out before their commits arrived | Turns of 100 ms (de1bc93) | A backlog drained a quarter faster in the simulation |
+| Every call of a sync went to one node, and one node led all of a mirror's shards | Both are spread (d9fe7d7) | 6 million records in 108 s, through 20 power cuts of the partner |
+| On 300 nodes, the replicas of one shard kept a lane at 100% from the partition to the end | A request whose caller has given up is dropped (ae86247) | A guess, made when the machines were gone |
+
+Commits per core-second did not fall with size: 354 on 15 nodes, and 478 on 300. `main-only.json` gained 3.3 times
+from 6 to 24 nodes without skew and 1.1 times with it, because its clients all end up in the queue of one entity.
 
 ## Cost
 
-904 core-hours in all, 740 of them for the 1,000 nodes: 1,784 cores for about 25 minutes.
+| Round | Core-hours |
+| --- | --- |
+| First | 912, of which 740 for the 1,000 nodes: 1,784 cores for about 25 minutes |
+| Second | 352 |
