@@ -9,6 +9,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
 import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -17,6 +18,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -32,7 +34,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.branchgraph.api.Accepted;
@@ -68,10 +69,18 @@ class GrpcServerTest {
   /** Twice this fits in the eighth of the heap that requests may take, and thrice does not. */
   private static final int LARGE_BYTES = 50 << 20;
 
+  private static final int STREAMS_MAX = 4096;
+  private static final int STREAMS_PER_CONNECTION = 1024;
+
+  /** Eight batches are read ahead, and their replies pass a quarter of the heap. */
+  private static final int REPLY_BYTES = 40 << 20;
+
   private final Semaphore largeReceived = new Semaphore(0);
   private final List<Runnable> heldBack = new ArrayList<>();
   private final Lanes lanes = new Lanes(1, 1);
-  private final CountDownLatch streamClosed = new CountDownLatch(1);
+  private final Semaphore streamClosed = new Semaphore(0);
+  private final List<ManagedChannel> channels = new ArrayList<>();
+  private ChannelCredentials trust;
   private GrpcServer server;
   private ManagedChannel channel;
 
@@ -86,13 +95,14 @@ class GrpcServerTest {
             List.of(new Echo()),
             new Metrics(),
             HEAP_BYTES);
-    var trust = TlsChannelCredentials.newBuilder().trustManager(host.resolve("ca.pem").toFile());
-    channel = Grpc.newChannelBuilderForAddress(HOST, server.port(), trust.build()).build();
+    trust =
+        TlsChannelCredentials.newBuilder().trustManager(host.resolve("ca.pem").toFile()).build();
+    channel = connect();
   }
 
   @AfterEach
   void stop() {
-    channel.shutdownNow();
+    channels.forEach(ManagedChannel::shutdownNow);
     server.close();
     lanes.close();
   }
@@ -134,7 +144,7 @@ class GrpcServerTest {
       assertThat(session.read().getReplies(0).getId()).isEqualTo(id);
     }
     session.cancel("done", null);
-    assertThat(streamClosed.await(30, SECONDS)).isTrue();
+    assertThat(streamClosed.tryAcquire(30, SECONDS)).isTrue();
   }
 
   @Test
@@ -144,7 +154,7 @@ class GrpcServerTest {
     var session = ClientCalls.blockingBidiStreamingCall(with(TOKEN), method, CallOptions.DEFAULT);
     session.write("");
     assertThatThrownBy(session::read).isInstanceOf(StatusException.class);
-    assertThat(streamClosed.await(30, SECONDS)).isTrue();
+    assertThat(streamClosed.tryAcquire(30, SECONDS)).isTrue();
   }
 
   @Test
@@ -188,6 +198,83 @@ class GrpcServerTest {
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
   }
 
+  @Test
+  void aHealthCheckCannotBeLarge() {
+    var health = HealthGrpc.newBlockingStub(channel);
+    for (int bytes : List.of(2000, LARGE_BYTES)) {
+      var request = HealthCheckRequest.newBuilder().setService("x".repeat(bytes)).build();
+      assertThatThrownBy(() -> health.check(request)).hasMessageContaining("CANCELLED");
+    }
+    assertThatThrownBy(() -> health.withCompression("gzip").check(naming("x".repeat(500_000))))
+        .isInstanceOf(StatusRuntimeException.class)
+        .message()
+        .hasSizeLessThan(1000);
+    assertThat(health.check(naming("")).getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+  }
+
+  @Test
+  void watchersOfTheHealthAreBoundedApartFromClients() throws Exception {
+    var health = HealthGrpc.newBlockingV2Stub(connect());
+    for (int i = 0; i < STREAMS_PER_CONNECTION; i++) {
+      health.watch(naming("")).read();
+    }
+    assertThatThrownBy(() -> HealthGrpc.newBlockingStub(channel).check(naming("")))
+        .hasMessageContaining("too many streams");
+    assertThat(retire(with(TOKEN), "")).isNotNull();
+  }
+
+  @Test
+  void refusesStreamsBeyondItsNumberUntilSomeHaveEnded() throws Exception {
+    for (int open = 0; open < STREAMS_MAX; open += STREAMS_PER_CONNECTION) {
+      var stub = TransactionsGrpc.newBlockingV2Stub(with(TOKEN, connect()));
+      for (int i = 0; i < STREAMS_PER_CONNECTION; i++) {
+        var session = stub.session();
+        session.write(askingFor(0));
+        session.read();
+      }
+    }
+    assertThatThrownBy(() -> retire(with(TOKEN), ""))
+        .hasMessageContaining("UNAVAILABLE: this node has too many streams");
+
+    channels.getLast().shutdownNow();
+    streamClosed.acquire(STREAMS_PER_CONNECTION);
+    assertThat(retire(with(TOKEN), "")).isNotNull();
+  }
+
+  @Test
+  void dropsTheRepliesOfTheClientThatHasBeenBehindForLongest() throws Exception {
+    var stub = TransactionsGrpc.newBlockingV2Stub(with(TOKEN));
+    var deaf = stub.session();
+    for (int i = 0; i < 8; i++) {
+      deaf.write(askingFor(REPLY_BYTES));
+    }
+
+    var reading = stub.session();
+    while (streamClosed.availablePermits() == 0) {
+      reading.write(askingFor(REPLY_BYTES));
+      assertThat(reading.read().getSerializedSize()).isGreaterThan(REPLY_BYTES);
+    }
+    reading.write(askingFor(0));
+    assertThat(reading.read().getRepliesCount()).isOne();
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                deaf.read();
+              }
+            })
+        .hasMessageContaining("CANCELLED");
+  }
+
+  private static HealthCheckRequest naming(String service) {
+    return HealthCheckRequest.newBuilder().setService(service).build();
+  }
+
+  private static Requests askingFor(int replyBytes) {
+    return Requests.newBuilder()
+        .addRequests(Request.newBuilder().setTimeoutMillis(replyBytes))
+        .build();
+  }
+
   private BlockingClientCall<Requests, Replies> sessionWithALargeRequest() throws Exception {
     var session = TransactionsGrpc.newBlockingV2Stub(with(TOKEN)).session();
     var request = Request.newBuilder().setId(1);
@@ -201,11 +288,22 @@ class GrpcServerTest {
         .retireNode(RetireRequest.newBuilder().setNode(node).build());
   }
 
+  private ManagedChannel connect() {
+    channels.add(
+        Grpc.newChannelBuilderForAddress(HOST, server.port(), trust)
+            .maxInboundMessageSize(2 * REPLY_BYTES)
+            .build());
+    return channels.getLast();
+  }
+
   private Channel with(String token) {
+    return with(token, channel);
+  }
+
+  private static Channel with(String token, Channel via) {
     Metadata headers = new Metadata();
     headers.put(key("authorization"), "Bearer " + token);
-    return ClientInterceptors.intercept(
-        channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+    return ClientInterceptors.intercept(via, MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   private static Metadata.Key<String> key(String name) {
@@ -224,6 +322,7 @@ class GrpcServerTest {
     }
   }
 
+  /** A request's timeout stands for the size of its reply. */
   private final class Echo implements Frontend {
 
     @Override
@@ -261,6 +360,7 @@ class GrpcServerTest {
         @Override
         public void receive(Requests requests) {
           Reply.Builder reply = Reply.newBuilder().setId(requests.getRequests(0).getId());
+          reply.setBetterNode("x".repeat(requests.getRequests(0).getTimeoutMillis()));
           Runnable answer = () -> replies.accept(Replies.newBuilder().addReplies(reply).build());
           if (requests.getSerializedSize() < LARGE_BYTES) {
             answer.run();
@@ -272,7 +372,7 @@ class GrpcServerTest {
 
         @Override
         public void close() {
-          streamClosed.countDown();
+          streamClosed.release();
         }
       };
     }

@@ -1,5 +1,6 @@
 package org.branchgraph.server.front;
 
+import static io.grpc.ServerInterceptors.intercept;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Strings;
@@ -40,6 +41,9 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MESSAGE_BYTES_MAX = 96 << 20;
 
   private static final int INTAKES_PER_HEAP = 8;
+  private static final int OUTFLOWS_PER_HEAP = 4;
+  private static final int HEAP_BYTES_PER_STREAM = 2 * Outflow.SLACK_BYTES;
+  private static final int HEALTH_STREAMS_MAX = 1024;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
   private static final int UNARY_CALLS_MAX = 4096;
@@ -66,7 +70,7 @@ public final class GrpcServer implements AutoCloseable {
     this(address, identity, frontends, metrics, Runtime.getRuntime().maxMemory());
   }
 
-  /** Lets requests take a share of that much heap. */
+  /** Lets streams and their messages take a share of that much heap. */
   public GrpcServer(
       InetSocketAddress address,
       @Nullable TlsIdentity identity,
@@ -79,6 +83,9 @@ public final class GrpcServer implements AutoCloseable {
     Intake intake = new Intake(Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP));
     metrics.gauge(
         "request_bytes", "Of requests that are arriving or unanswered", intake::heldBytes);
+    Outflow outflow = new Outflow(Math.max(MESSAGE_BYTES_MAX, heapBytes / OUTFLOWS_PER_HEAP));
+    metrics.gauge("reply_bytes", "Of replies that clients are behind with", outflow::heldBytes);
+    Places streams = new Places(Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM));
     setServing(false);
     int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
     loops =
@@ -94,13 +101,14 @@ public final class GrpcServer implements AutoCloseable {
             .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MESSAGE_BYTES_MAX)
             .addStreamTracerFactory(intake)
+            .addStreamTracerFactory(outflow)
             .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION_MAX)
             .keepAliveTime(60, SECONDS)
             .keepAliveTimeout(60, SECONDS)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addServices(services())
-            .addService(health.getHealthService())
+            .addServices(services().stream().map(each -> intercept(each, streams)).toList())
+            .addService(intercept(health.getHealthService(), new Places(HEALTH_STREAMS_MAX)))
             .build();
     try {
       server.start();

@@ -4,6 +4,7 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -14,6 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Intake extends ServerStreamTracer.Factory {
   /** Messages up to this size have a reserve, so that large ones never crowd them out. */
   private static final int SMALL_BYTES = 512 << 10;
+
+  /** Anyone may ask for the health, and names at most a service. */
+  private static final int HEALTH_BYTES_MAX = 1024;
 
   private static final Context.Key<Share> SHARE = Context.key("intake");
 
@@ -36,8 +40,27 @@ final class Intake extends ServerStreamTracer.Factory {
   }
 
   @Override
-  public Share newServerStreamTracer(String method, Metadata headers) {
-    return new Share();
+  public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+    return method.startsWith(HealthGrpc.SERVICE_NAME + "/") ? new HealthShare() : new Share();
+  }
+
+  /** Takes nothing from the bytes that clients with a token may hold. */
+  private static final class HealthShare extends ServerStreamTracer {
+    private final Reset reset = new Reset();
+    private long bytes;
+
+    @Override
+    public Context filterContext(Context context) {
+      return reset.within(context);
+    }
+
+    @Override
+    public void inboundWireSize(long more) {
+      bytes += more;
+      if (bytes > HEALTH_BYTES_MAX) {
+        reset.because("the request is too large for a health check");
+      }
+    }
   }
 
   /** What one call holds. Thread-safe. */

@@ -19,6 +19,7 @@ final class SessionCall extends LaneCall<Requests, Replies> {
   private final Frontend frontend;
   private final Metrics.Session meter;
   private final HeavyBatches heavy = new HeavyBatches(share);
+  private final Outflow.Queue unsent = Outflow.currentQueue();
   private Frontend.@Nullable Stream stream;
   private int batchesOwed = BATCHES_AHEAD;
 
@@ -27,7 +28,7 @@ final class SessionCall extends LaneCall<Requests, Replies> {
     super(call, headers, frontend.lane());
     this.frontend = frontend;
     this.meter = metrics.openSession();
-    call.setOnReadyThreshold(UNSENT_BYTES_MAX);
+    call.setOnReadyThreshold(Outflow.SLACK_BYTES);
   }
 
   SessionCall start() {
@@ -61,7 +62,11 @@ final class SessionCall extends LaneCall<Requests, Replies> {
 
   @Override
   public void onReady() {
-    lane.execute(this::readOn);
+    lane.execute(
+        () -> {
+          checkUnsent();
+          readOn();
+        });
   }
 
   @Override
@@ -73,11 +78,18 @@ final class SessionCall extends LaneCall<Requests, Replies> {
     heavy.replied(replies);
     meter.replied(replies);
     send(replies);
+    checkUnsent();
+  }
+
+  private void checkUnsent() {
+    if (call.isReady()) {
+      unsent.caughtUp();
+    }
   }
 
   /** Asks for several at once, since each asking wakes a network thread. */
   private void readOn() {
-    if (stream != null && batchesOwed >= BATCHES_AHEAD / 2 && call.isReady()) {
+    if (stream != null && batchesOwed >= BATCHES_AHEAD / 2 && unsent.bytes() < UNSENT_BYTES_MAX) {
       call.request(batchesOwed);
       batchesOwed = 0;
     }
