@@ -53,6 +53,19 @@ The price of 100 ms is that a client that thinks between its read and its commit
 waiting that long. A shard on a long beat also proposes at once while someone waits for a lock; that was reasoned,
 not timed alone.
 
+**Turns of 100 ms made deadlocks dearer.** Twelve clients moved amounts around a ring of three entities, reading one and
+then the next. On real processes that was half as fast as with short turns. Two waits were in vain: a commit whose reads
+were already stale queued for another's turn while it held its own, and a transaction that met a conflict after it had
+buffered an edit never gave its turns back. Virtual ms for 240 transfers on three shards, where one client takes 1,116:
+
+| Variant | Ring of three | Any two of six |
+| --- | --- | --- |
+| As it was | 12,997 | 3,400 |
+| Check the reads before waiting for a turn | 2,891 | 2,246 |
+| That, and the younger gives back even turns that it has used | 21,874 | 8,897 |
+| **The check, and turns given back unless a commit was sent** (three runs) | 2,341 to 4,877 | 2,223 to 3,837 |
+| That, and an older commit cuts a turn short (three runs) | 2,503 to 2,534 | 2,728 to 3,975 |
+
 **What turns cannot do.** In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong
 transactions read it. Each holds it for a client round trip, a prepare and a decision. At 10 ms a turn
 that is 100 such transactions a second, or about 16,000 commits a second for the whole mix at full

@@ -69,18 +69,20 @@ final class Leader {
 
   /** Returns when the request passes every check and nothing pending could change that. */
   private void admit(CommitRequest request, Footprint footprint) {
-    Promise<Done> turn = reservations.obstacle(footprint, request.getClaim());
-    if (turn != null) {
-      turn.await();
-    }
     Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
-    while (true) {
+    for (boolean first = true; ; first = false) {
       awaitSplit();
       replica.requireHolds(footprint);
       replica.requireLive(request.getLayer());
       LayerHolds.requireWritable(state.layer(request.getLayer()));
       requireWelcome(request);
       validateReads(request);
+      // Only now: a doomed commit that waited here would hold up others with its own turns.
+      Promise<Done> turn = first ? reservations.obstacle(footprint, request.getClaim()) : null;
+      if (turn != null) {
+        turn.await();
+        continue;
+      }
       Locks.Hold obstacle = locks.clashing(footprint, unused -> true);
       if (obstacle == null) {
         request.getChecksList().forEach(check -> validate(request, check));

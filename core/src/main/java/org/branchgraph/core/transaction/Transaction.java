@@ -55,6 +55,7 @@ public final class Transaction {
 
   private int previewed;
   private boolean holdsLost;
+  private boolean sent;
   private long committedAt;
   private Deadline deadline;
 
@@ -191,7 +192,9 @@ public final class Transaction {
           requireReadsHold(basis.stamp());
           return basis.stamp();
         }
-        return committer.commit(request(id, plan, basis));
+        CommitRequest.Builder request = request(id, plan, basis);
+        sent = true;
+        return committer.commit(request);
       } catch (Failure failure) {
         boolean blind = basis.oldestStamp() == Long.MAX_VALUE;
         if (blind || failure.isTransient() || failure.kind() == OUTCOME_UNKNOWN) {
@@ -258,9 +261,9 @@ public final class Transaction {
         : snapshot.read(spans, 0, false, deadline);
   }
 
-  /** A commit with edits has ended its turns already. */
+  /** A commit that was sent has ended its turns already. */
   void ended() {
-    if (steps.isEmpty() && snapshot instanceof StrongSnapshot strong) {
+    if (!sent && snapshot instanceof StrongSnapshot strong) {
       strong.releaseTurns();
     }
   }

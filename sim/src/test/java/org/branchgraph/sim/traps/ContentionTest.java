@@ -24,6 +24,7 @@ class ContentionTest {
   private static final int SECONDS = 15;
   private static final int EDITS_PER_SECOND = 500;
   private static final int EDITS_PER_TRANSFER = 20;
+  private static final List<String> RING = List.of("a", "b", "c");
 
   @Test
   void transfersAmongBusyEntitiesOnManyShardsDoNotPileUp() {
@@ -38,6 +39,44 @@ class ContentionTest {
   @Test
   void aBacklogOfTransfersDrainsWhileNewOnesCome() {
     Seeds.run(4, world -> assertThat(play(world, 200).getLast()).isLessThan(SECONDS * 1000));
+  }
+
+  @Test
+  void transfersThatWaitForEachOtherInARingKeepMoving() {
+    Seeds.run(
+        4,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(3).withShards(3, 1)).client().branch("main");
+          main.write(tx -> RING.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
+          long alone = ringMillis(world, main, 1);
+          long together = ringMillis(world, main, 12);
+          assertThat(together).isLessThan(7 * alone);
+        });
+  }
+
+  /** The virtual time of 240 transfers that each read one entity, and only then the next. */
+  private static long ringMillis(World world, SimBranch branch, int clients) {
+    long began = world.millis();
+    List<Promise<Done>> work = new ArrayList<>();
+    for (int client = 0; client < clients; client++) {
+      work.add(
+          world.start(
+              () -> {
+                for (int i = 0; i < 240 / clients; i++) {
+                  int first = world.random().nextInt(RING.size());
+                  String from = RING.get(first);
+                  String to = RING.get((first + 1) % RING.size());
+                  branch.write(
+                      tx -> {
+                        tx.set(from, Map.of("amount", tx.number(from, "amount") - 1));
+                        tx.set(to, Map.of("amount", tx.number(to, "amount") + 1));
+                      });
+                }
+              }));
+    }
+    Promise.awaitAll(work);
+    return world.millis() - began;
   }
 
   /** Returns the virtual time that each transfer took, sorted. */
