@@ -48,6 +48,12 @@ final class MergeBase {
     return view.layers().stream().map(layer -> Spans.of(key(layer.id()))).toList();
   }
 
+  /** Whether the last merge of that branch into the target was of this stamp. */
+  static boolean isMarked(Side target, int source, long stamp) {
+    return target.read(List.of(Spans.of(key(source)))).getFirst().stream()
+        .anyMatch(marker -> stamp(marker) == stamp);
+  }
+
   /** The markers of each side are those that name layers of the other. */
   static View find(
       CatalogView catalog,

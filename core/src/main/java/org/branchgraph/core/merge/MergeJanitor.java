@@ -59,5 +59,6 @@ public final class MergeJanitor {
                   .keySet()
                   .forEach(key -> update.remove(Landing.ENDINGS, key));
             });
+    SourcePin.settleAbandoned(gateway, gateway.lane().deadline(SWEEP_MILLIS));
   }
 }

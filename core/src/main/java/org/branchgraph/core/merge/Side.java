@@ -20,6 +20,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ interface Side {
         view.layers().isEmpty()
             ? Collections.nCopies(spans.size(), Page.getDefaultInstance())
             : gateway.reader().read(view, spans, 0, content, deadline.get());
+  }
+
+  static Side of(Transaction tx) {
+    return (spans, content) -> tx.read(spans, 0, content);
   }
 
   /** Each span to its end, without content. */

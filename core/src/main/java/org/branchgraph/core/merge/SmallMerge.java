@@ -56,8 +56,7 @@ final class SmallMerge implements Outcome {
     writes.clear();
     records = 0;
     bytes = 0;
-    Side target = (spans, content) -> tx.read(spans, 0, content);
-    Merge merge = new Merge(gateway, request, source.snapshot(), target, () -> deadline);
+    Merge merge = new Merge(gateway, request, source.snapshot(), Side.of(tx), () -> deadline);
     MergeResult result =
         merge.decide(
             () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot()), 1, this);

@@ -3,6 +3,7 @@ package org.branchgraph.sim.sync;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
@@ -20,6 +21,10 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Merger;
 import org.branchgraph.sim.Nemesis;
@@ -157,18 +162,13 @@ class LargeMergeTest {
                           site.cluster
                               .client(driver)
                               .callOnce(MergesGrpc.getMergeMethod(), request)));
-          BooleanSupplier held =
-              () ->
-                  requireNonNull(site.cluster.node(1).gateway().catalog().view().branch(main.id()))
-                          .getReadableUntil()
-                      != 0;
-          while (!held.getAsBoolean()) {
+          while (!isHeld(site)) {
             site.world.sleep(1);
           }
           driver.crash();
 
           int reads = 0;
-          for (; held.getAsBoolean(); reads++) {
+          for (; isHeld(site); reads++) {
             isMerged(main.weak());
             site.world.sleep(100);
           }
@@ -236,6 +236,53 @@ class LargeMergeTest {
           assertThat(site.cluster.node(0).gateway().catalog().view().branches()).hasSize(2);
           site.assertSound();
         });
+  }
+
+  @Test
+  void aMergeThatLosesItsNodeLeavesOnlyTheBasePinned() {
+    Site.play(
+        16,
+        site -> {
+          wetScenario(site);
+          merge(site, request(site, "wet", "main"));
+          SimBranch wet = site.branch("wet");
+          Supplier<List<Pin>> pins =
+              () ->
+                  List.copyOf(
+                      Pins.on(site.cluster.node(1).gateway().catalog().view(), wet.id()).values());
+          site.world.sleep(1000);
+          Pin firstBase = Iterables.getOnlyElement(pins.get());
+          wet.write(
+              tx -> IntStream.range(0, REACHES).forEach(i -> tx.set("r" + i, Map.of("wet", 2))));
+          SimNode driver = site.cluster.node(0);
+          MergeRequest again =
+              request(site, "wet", "main")
+                  .setPieceRecords(site.world.seed() % 4 == 0 ? 0 : PIECE_RECORDS)
+                  .build();
+          SimClient client = site.cluster.client(driver);
+          site.world.start(
+              () -> ClientError.codeOf(() -> client.callOnce(MergesGrpc.getMergeMethod(), again)));
+          while (pins.get().equals(List.of(firstBase))) {
+            site.world.sleep(1);
+          }
+          Pin tried = pins.get().getLast();
+          boolean untilCommitted = site.world.seed() % 2 == 1;
+          while (untilCommitted && !isHeld(site)) {
+            site.world.sleep(1);
+          }
+          driver.crash();
+
+          site.world.sleep(400_000);
+          boolean merged = site.branch("main").<Long>read(tx -> tx.number("r0", "wet")) == 2;
+          assertThat(merged || !untilCommitted).isTrue();
+          assertThat(pins.get()).containsExactly(merged ? tried : firstBase);
+        });
+  }
+
+  /** Whether a merge into main is committed, and not yet written. */
+  private static boolean isHeld(Site site) {
+    CatalogView catalog = site.cluster.node(1).gateway().catalog().view();
+    return requireNonNull(catalog.branch(Charter.MAIN_ID)).getReadableUntil() != 0;
   }
 
   /** Changes every reach, and gives each a gauge. */
