@@ -36,10 +36,10 @@ final class EntryLog implements LogStorage {
   /** The library asks for this entry, to learn its term, with every message. */
   private @Nullable LogEntry newest;
 
-  EntryLog(int group, Host host) {
-    ledger = new Ledger(group, host.wal());
-    wal = host.wal();
-    alarm = host.alarm();
+  EntryLog(int group, Wal wal, Alarm alarm) {
+    ledger = new Ledger(group, wal);
+    this.wal = wal;
+    this.alarm = alarm;
   }
 
   Ledger ledger() {
@@ -75,7 +75,7 @@ final class EntryLog implements LogStorage {
   }
 
   synchronized void finishReplay() throws DamagedLogException {
-    forgetBefore(getFirstLogIndex());
+    forgetDropped();
     lastIndex = getFirstLogIndex() - 1;
     while (positions.containsKey(lastIndex + 1)) {
       lastIndex++;
@@ -91,6 +91,16 @@ final class EntryLog implements LogStorage {
   synchronized void retire() {
     truncateSuffix(0);
     ledger.retire();
+  }
+
+  /**
+   * Dropped entries can be read until this is called. The library reads an entry after it has let
+   * go of the lock under which it checked the index, and takes a missing one for corruption.
+   */
+  synchronized void forgetDropped() {
+    long first = getFirstLogIndex();
+    positions.keySet().removeIf((long held) -> held < first);
+    configurations.headMap(first).clear();
   }
 
   /** The oldest segment that holds an entry, or the given one if that is older. */
@@ -159,6 +169,7 @@ final class EntryLog implements LogStorage {
   public int appendEntries(List<LogEntry> entries) {
     synchronized (this) {
       for (LogEntry entry : entries) {
+        reachTerm(entry.getId().getTerm());
         place(entry, ledger.append(Ledger.ENTRY, EntryCodec.encode(entry)));
         lastIndex = entry.getId().getIndex();
         newest = entry;
@@ -177,7 +188,6 @@ final class EntryLog implements LogStorage {
   @Override
   public synchronized boolean truncatePrefix(long firstIndexKept) {
     ledger.update(state -> state.setDroppedIndex(firstIndexKept - 1));
-    forgetBefore(firstIndexKept);
     if (lastIndex < firstIndexKept) {
       endAt(firstIndexKept - 1);
     }
@@ -196,6 +206,21 @@ final class EntryLog implements LogStorage {
   @Override
   public synchronized boolean reset(long nextLogIndex) {
     return truncateSuffix(0) && truncatePrefix(nextLogIndex);
+  }
+
+  /**
+   * A candidate stores its new term only after a wait without the library's lock, in which it may
+   * take entries of that term from a rival. It has asked for no vote by then.
+   */
+  private void reachTerm(long term) {
+    if (term > ledger.state().getTerm()) {
+      ledger.update(
+          state -> {
+            if (term > state.getTerm()) {
+              state.setTerm(term).clearVote();
+            }
+          });
+    }
   }
 
   private ByteBuffer read(long index) throws IOException {
@@ -228,11 +253,6 @@ final class EntryLog implements LogStorage {
     lastIndex = index;
     durableIndex = index;
     newest = null;
-  }
-
-  private void forgetBefore(long index) {
-    positions.keySet().removeIf((long held) -> held < index);
-    configurations.headMap(index).clear();
   }
 
   private void forgetAfter(long index) {

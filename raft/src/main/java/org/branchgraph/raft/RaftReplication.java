@@ -161,7 +161,7 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   private EntryLog log(int group) {
-    return logs.computeIfAbsent(group, unused -> new EntryLog(group, host));
+    return logs.computeIfAbsent(group, unused -> new EntryLog(group, host.wal(), host.alarm()));
   }
 
   private void erase(GroupMember member) {
