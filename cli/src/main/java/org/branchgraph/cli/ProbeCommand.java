@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.branchgraph.bench.Scratch;
 import org.branchgraph.bench.Tools;
@@ -15,6 +16,7 @@ import org.branchgraph.bench.probe.Probe;
 import org.branchgraph.bench.probe.Setting;
 import org.branchgraph.client.Database;
 import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.Processes;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,9 +60,16 @@ final class ProbeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Map<String, Double> figures = new LinkedHashMap<>();
+    String cores = serverCores;
+    if (clientCores != null) {
+      // The nodes would otherwise inherit the client's.
+      cores = Objects.requireNonNullElse(cores, Processes.cores(ProcessHandle.current().pid()));
+      Tools.pinThisProcess(clientCores);
+    }
+    ClusterSpec spec = ClusterSpec.defaults().withCores(cores).withJvmOptions(jvmOptions);
     for (Probe probe : probes.isEmpty() ? EnumSet.allOf(Probe.class) : EnumSet.copyOf(probes)) {
       output.progress("Probing " + probe.name().toLowerCase(Locale.ROOT));
-      figures.putAll(run(probe));
+      figures.putAll(run(probe, spec));
     }
     var text = new StringBuilder();
     figures.forEach(
@@ -69,15 +78,11 @@ final class ProbeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Map<String, Double> run(Probe probe) throws IOException {
-    ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores).withJvmOptions(jvmOptions);
+  private Map<String, Double> run(Probe probe, ClusterSpec spec) throws IOException {
     List<Database> databases = new ArrayList<>();
     try (var scratch = new Scratch(port)) {
       try {
         scratch.start(probe.clusters(spec)).forEach(cluster -> databases.add(cluster.connect()));
-        if (clientCores != null) {
-          Tools.pinThisProcess(clientCores);
-        }
         return probe.run(new Setting(databases, period, scale));
       } finally {
         databases.forEach(Database::close);

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Starts, signals and inspects Linux processes. */
-final class Processes {
+public final class Processes {
   private static final String MAIN_CLASS = "org.branchgraph.cli.Main";
   private static final Splitter WORDS = Splitter.onPattern("\\s+").omitEmptyStrings();
 
@@ -26,7 +26,7 @@ final class Processes {
    *
    * @param wrappers commands such as {@code taskset}, which each replace themselves by the next
    */
-  static ProcessBuilder branchgraph(
+  public static ProcessBuilder branchgraph(
       List<String> wrappers, List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>(wrappers);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -65,6 +65,11 @@ final class Processes {
 
   static long rssBytes(long pid) {
     return Long.parseLong("0" + status(pid, "VmRSS:")) * 1024;
+  }
+
+  /** Those that the process may use, as in {@code 0-3,8}; empty if it is gone. */
+  public static String cores(long pid) {
+    return status(pid, "Cpus_allowed_list:");
   }
 
   private static String status(long pid, String label) {
