@@ -8,6 +8,7 @@ import static org.branchgraph.client.ScriptedNode.FREEZE;
 import static org.branchgraph.client.ScriptedNode.committed;
 import static org.branchgraph.client.ScriptedNode.problem;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -186,6 +187,59 @@ class FailoverTest {
     first.script = request -> first.commits().size() < 3 ? overloaded : committed(5);
     assertThat(write()).isEqualTo(5);
     assertThat(second.received).isEmpty();
+  }
+
+  @Test
+  void newWorkAvoidsALateNodeBeforeItsCallsAreMoved() {
+    var answer = new CompletableFuture<Reply.Builder>();
+    first.script = request -> answer.join();
+    Session session = db.newAttempts().next(first.address()).session();
+    CompletableFuture<Long> waiting = CompletableFuture.supplyAsync(this::write);
+    while (!session.isLate()) {
+      pause(0);
+    }
+
+    Node chosen = db.newAttempts().next(first.address());
+    answer.complete(committed(8));
+    assertThat(chosen.address()).isEqualTo(second.address());
+    assertThat(waiting.join()).isEqualTo(8);
+    assertThat(second.received).isEmpty();
+    write();
+    assertThat(first.commits()).as("it is used again once it has answered").hasSize(2);
+  }
+
+  @Test
+  void aNodeThatRefusesSlowlyIsShunnedAndOneThatRefusesAtOnceIsNot() {
+    first.script = request -> problem(ErrorCode.UNAVAILABLE);
+    write();
+    write();
+    assertThat(first.commits()).hasSize(2);
+
+    first.script =
+        request -> {
+          pause(Attempts.SLOW);
+          return problem(ErrorCode.UNAVAILABLE);
+        };
+    write();
+    write();
+    assertThat(first.commits()).hasSize(3);
+    assertThat(second.commits()).hasSize(4);
+  }
+
+  @Test
+  void aNodeThatRefusesSlowlyButStillCommitsIsNotShunned() {
+    Attempts slow = db.newAttempts();
+    Node node = slow.next(first.address());
+    pause(Attempts.SLOW);
+    write();
+    slow.failed(node);
+
+    write();
+    assertThat(first.commits()).hasSize(2);
+  }
+
+  private static void pause(long nanos) {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(nanos).plusMillis(10));
   }
 
   private void connect(Config config) {

@@ -2,7 +2,6 @@ package org.branchgraph.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
@@ -56,9 +55,8 @@ final class ScratchTraffic implements AutoCloseable {
   private final Channel first;
   private final List<ScratchSession> sessions;
   private final List<Integer> forks = new ArrayList<>();
-  private final List<Thread> threads = new ArrayList<>();
+  private final ScratchUsers users = new ScratchUsers();
   private final AtomicLong transactions = new AtomicLong();
-  private volatile boolean closed;
 
   ScratchTraffic(ScratchCluster cluster) {
     this.cluster = cluster;
@@ -76,10 +74,10 @@ final class ScratchTraffic implements AutoCloseable {
       sessions.getFirst().commit(load);
     }
     IntStream.range(0, FORKS).forEach(i -> forks.add(fork("fork-" + i)));
-    IntStream.range(0, USERS).forEach(i -> repeat(this::transact, USER_PAUSE));
-    repeat(this::upkeep, UPKEEP_PAUSE);
-    repeat(this::moveReplica, UPKEEP_PAUSE);
-    repeat(this::visit, UPKEEP_PAUSE);
+    IntStream.range(0, USERS).forEach(i -> users.repeat(this::transact, USER_PAUSE));
+    users.repeat(this::upkeep, UPKEEP_PAUSE);
+    users.repeat(this::moveReplica, UPKEEP_PAUSE);
+    users.repeat(this::visit, UPKEEP_PAUSE);
   }
 
   long transactions() {
@@ -88,21 +86,6 @@ final class ScratchTraffic implements AutoCloseable {
 
   long failures() {
     return sessions.stream().mapToLong(ScratchSession::failures).sum();
-  }
-
-  private void repeat(Runnable work, Duration pause) {
-    Runnable loop =
-        () -> {
-          while (!closed) {
-            try {
-              work.run();
-            } catch (RuntimeException refused) {
-              // The code has run, whatever the answer. Uncaught, this would halt the real node.
-            }
-            Uninterruptibles.sleepUninterruptibly(pause);
-          }
-        };
-    threads.add(Thread.ofPlatform().name("scratch-user").daemon().start(loop));
   }
 
   private void transact() {
@@ -264,7 +247,6 @@ final class ScratchTraffic implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
-    threads.forEach(Uninterruptibles::joinUninterruptibly);
+    users.close();
   }
 }
