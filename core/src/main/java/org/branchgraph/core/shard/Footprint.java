@@ -76,10 +76,8 @@ final class Footprint {
     return (parts.get(position) >>> WRITE_SHIFT & ~Side.INCOMING.parts()) != 0;
   }
 
-  boolean clashesAt(long position, Footprint other) {
-    int mine = parts.get(position);
-    int theirs = other.parts.get(position);
-    return (mine & (theirs >>> WRITE_SHIFT)) != 0 || (theirs & (mine >>> WRITE_SHIFT)) != 0;
+  boolean readsWritesOf(Footprint other, long position) {
+    return (parts.get(position) & (other.parts.get(position) >>> WRITE_SHIFT)) != 0;
   }
 
   boolean scansWritesOf(Footprint other) {

@@ -29,6 +29,14 @@ final class Locks {
       this.stamp = stamp;
       this.claim = claim;
     }
+
+    /**
+     * A prepare's stamp may still rise, so what it read must not change meanwhile. A logged commit
+     * has its place, and any later write comes after it.
+     */
+    boolean guardsReads() {
+      return claim != null;
+    }
   }
 
   private final Long2ObjectMap<List<Hold>> byPosition = new Long2ObjectOpenHashMap<>();
@@ -39,7 +47,7 @@ final class Locks {
     Hold hold =
         new Hold(footprint, stamp, request.getParticipantsCount() > 0 ? request.getClaim() : null);
     all.add(hold);
-    if (footprint.hasScans()) {
+    if (footprint.hasScans() && hold.guardsReads()) {
       scanning.add(hold);
     }
     footprint
@@ -62,19 +70,23 @@ final class Locks {
     hold.released.complete(Done.DONE);
   }
 
-  /** A hold that passes the test and writes what the footprint reads, or reads what it writes. */
+  /** A hold that passes the test and writes what the footprint reads, or guards what it writes. */
   @Nullable Hold clashing(Footprint footprint, Predicate<Hold> counts) {
     for (LongIterator each = footprint.positions().iterator(); each.hasNext(); ) {
       long position = each.nextLong();
       for (Hold hold : at(position)) {
-        if (footprint.clashesAt(position, hold.footprint) && counts.test(hold)) {
+        boolean clashes =
+            footprint.readsWritesOf(hold.footprint, position)
+                || (hold.guardsReads() && hold.footprint.readsWritesOf(footprint, position));
+        if (clashes && counts.test(hold)) {
           return hold;
         }
       }
     }
     for (Hold hold : footprint.hasScans() ? all : scanning) {
       if (counts.test(hold)
-          && (footprint.scansWritesOf(hold.footprint) || hold.footprint.scansWritesOf(footprint))) {
+          && (footprint.scansWritesOf(hold.footprint)
+              || (hold.guardsReads() && hold.footprint.scansWritesOf(footprint)))) {
         return hold;
       }
     }

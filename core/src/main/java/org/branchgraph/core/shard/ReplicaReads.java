@@ -163,7 +163,9 @@ final class ReplicaReads {
   private void awaitWrites(Leader leader, long position, Claim claim) {
     Deadline patience = replica.lane.deadline(WAIT_MILLIS);
     for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
-      leader.proposer.awaitRelease(hold, patience);
+      if (hold.guardsReads() || hold.footprint.writesOwnedAt(position)) {
+        leader.proposer.awaitRelease(hold, patience);
+      }
     }
     leader.reservations.renew(position, claim);
   }
