@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
@@ -44,8 +43,7 @@ class BenchTest {
   @Test
   void twoGeneratorsShareARunAndAWrongAmountFailsTheNext() {
     try (var cluster = LocalCluster.temporary(ClusterSpec.defaults().withPort(Ports.freeFor(3)))) {
-      var second =
-          CompletableFuture.supplyAsync(() -> bench(cluster, "--run=a", "--parts=2", "--part=1"));
+      var second = Background.supply(() -> bench(cluster, "--run=a", "--parts=2", "--part=1"));
       Cli first = bench(cluster, "--run=a", "--parts=2", "--part=0");
       assertThat(first.exitCode()).as(first.err() + first.out()).isZero();
       assertThat(second.join().exitCode()).isZero();
@@ -54,7 +52,7 @@ class BenchTest {
       assertThat(first.document().get("nodes_measured").asInt()).isEqualTo(3);
 
       var run =
-          CompletableFuture.supplyAsync(
+          Background.supply(
               () ->
                   bench(cluster, "--loaded", "--set=branches.main_share=1", "--set=mix.strong=40"));
       try (Database database = cluster.connect()) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -122,7 +121,7 @@ class FileCommandsTest {
     for (int i = 0; i < 300; i++) {
       command.addAll(List.of("--entities", file("id,flow\nr" + i + ",1\n")));
     }
-    var first = CompletableFuture.supplyAsync(() -> Cli.run(on(command.toArray())));
+    var first = Background.supply(() -> Cli.run(on(command.toArray())));
     while (!first.isDone() && branch.run(STRONG, tx -> tx.get("r1")).isEmpty()) {
       Thread.onSpinWait();
     }

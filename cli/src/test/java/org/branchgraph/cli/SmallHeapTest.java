@@ -58,7 +58,7 @@ class SmallHeapTest {
       }
       AtomicBoolean refilled = new AtomicBoolean();
       CompletableFuture<Long> written =
-          CompletableFuture.supplyAsync(
+          Background.supply(
               () -> {
                 long level = 0;
                 while (!refilled.get()) {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.branchgraph.api.SyncProgressRequest;
 import org.branchgraph.api.SyncTargetGrpc;
@@ -62,7 +61,7 @@ class SyncCommandsTest {
   void syncRidesOutACrashOfThePartnerAndThenSendsOnlyChanges() throws Exception {
     set(db.branch("main").fork("dry"), -1);
     Object[] sync = {"sync", "--to", partner.clientConfig(), "--branch", "d*", "--chunk-size", 2};
-    var first = CompletableFuture.supplyAsync(() -> on(source, sync));
+    var first = Background.supply(() -> on(source, sync));
     try (Database other = partner.connect()) {
       var request = SyncProgressRequest.getDefaultInstance();
       Poll.until(

@@ -3,12 +3,17 @@ package org.branchgraph.client;
 import io.grpc.netty.shaded.io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The bridge between pipelined and blocking calls. */
 final class Futures {
+  /** Not the common pool, which has one thread on two cores, and which the program may fill. */
+  private static final Executor RETRIES = new ForkJoinPool();
+
   private Futures() {}
 
   /** Starts a call and waits for it. Every call has a deadline, so the wait is bounded. */
@@ -44,7 +49,7 @@ final class Futures {
     long micros = ThreadLocalRandom.current().nextLong(1000L << Math.min(earlierWaits, 7));
     var waited = new CompletableFuture<Boolean>();
     // Off the JDK's one timer thread, since users' callbacks may follow.
-    CompletableFuture.delayedExecutor(micros, TimeUnit.MICROSECONDS)
+    CompletableFuture.delayedExecutor(micros, TimeUnit.MICROSECONDS, RETRIES)
         .execute(() -> waited.complete(true));
     return waited;
   }

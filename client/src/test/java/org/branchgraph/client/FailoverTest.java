@@ -16,6 +16,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.ErrorCode;
@@ -236,6 +239,25 @@ class FailoverTest {
 
     write();
     assertThat(first.commits()).hasSize(2);
+  }
+
+  @Test
+  void aRetryNeedsNoThreadOfTheCommonPool() throws Exception {
+    first.script =
+        request -> request.getBegin().getRetries() < 6 ? problem(ErrorCode.CONFLICT) : committed(1);
+    var done = new CountDownLatch(1);
+    for (int i = 0; i < 2 * ForkJoinPool.getCommonPoolParallelism() + 2; i++) {
+      ForkJoinPool.commonPool().execute(() -> Uninterruptibles.awaitUninterruptibly(done));
+    }
+    try {
+      branch
+          .runAsync(
+              Isolation.STRONG, tx -> CompletableFuture.completedFuture(tx.link("a", "t", "b")))
+          .get(10, TimeUnit.SECONDS);
+    } finally {
+      done.countDown();
+    }
+    assertThat(first.commits()).hasSize(7);
   }
 
   private static void pause(long nanos) {
