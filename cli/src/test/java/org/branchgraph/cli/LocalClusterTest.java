@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -88,13 +89,36 @@ class LocalClusterTest {
 
     LocalNode damaged = cluster.node(2);
     damaged.stop();
-    try (Stream<Path> files = Files.list(damaged.dir().resolve("data/store"))) {
-      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
-        Files.write(table, new byte[(int) Files.size(table)]);
-      }
-    }
+    damage(damaged);
     recover(cluster, damaged);
     assertThat(damaged.dir()).isDirectoryContaining("glob:**/set-aside-*");
+  }
+
+  @Test
+  void theOnlyCopyStaysInPlaceThoughTheNodeIsNoLongerToldOfIt() throws Exception {
+    up("--port", port, "--nodes", 1);
+    LocalCluster cluster = LocalCluster.open(dir);
+    write(cluster);
+    LocalNode only = cluster.node(0);
+    List<String> command =
+        Splitter.on('\0')
+            .omitEmptyStrings()
+            .splitToStream(Files.readString(Path.of("/proc/" + only.pid() + "/cmdline")))
+            .filter(argument -> !argument.matches("--(replicas|founders)=.*"))
+            .toList();
+    only.stop();
+    damage(only);
+
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(only.log().toFile());
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process again = builder.start();
+    try {
+      assertThat(again.waitFor(Duration.ofMinutes(1))).isTrue();
+    } finally {
+      again.destroyForcibly();
+    }
+    assertThat(only.log()).content().contains("The only copy of the data is damaged");
+    assertThat(only.dir()).isDirectoryNotContaining("glob:**/set-aside-*");
   }
 
   @Test
@@ -102,7 +126,7 @@ class LocalClusterTest {
     up("--port", port);
     LocalCluster cluster = LocalCluster.open(dir);
     CompletableFuture<Void> restarts =
-        CompletableFuture.runAsync(
+        Background.run(
             () -> {
               for (LocalNode node : cluster.nodes()) {
                 node.stop();
@@ -142,6 +166,14 @@ class LocalClusterTest {
     assertThat(Cli.run("down", "--dir", dir, "--json").document().get("message").asText())
         .contains("holds no cluster");
     assertThat(dir).isEmptyDirectory();
+  }
+
+  private static void damage(LocalNode node) throws IOException {
+    try (Stream<Path> files = Files.list(node.dir().resolve("data/store"))) {
+      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+        Files.write(table, new byte[(int) Files.size(table)]);
+      }
+    }
   }
 
   private JsonNode up(Object... options) {

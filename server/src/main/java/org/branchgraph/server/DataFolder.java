@@ -28,6 +28,7 @@ import org.branchgraph.raft.wal.Disk;
  * data/store/       the store
  * data/log/         the replicated logs
  * data/distrusted   present once the data has proved damaged or out of date
+ * data/only-copy    present if the cluster keeps one replica, so that no peer could refill it
  * scratch/          present while the node warms up; nothing in it matters
  * set-aside-*       data that was distrusted, and why; only an operator deletes it
  * </pre>
@@ -88,6 +89,16 @@ final class DataFolder implements AutoCloseable {
   void distrust(String cause) throws IOException {
     Files.writeString(distrustMark(), cause + "\n", CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
     Disk.syncFolder(data());
+  }
+
+  /** Noted outside the store, which may be what is damaged when it matters. */
+  void noteOnlyCopy() throws IOException {
+    Files.writeString(onlyCopyMark(), "", CREATE, WRITE, SYNC);
+    Disk.syncFolder(data());
+  }
+
+  boolean holdsOnlyCopy() {
+    return Files.exists(onlyCopyMark());
   }
 
   boolean hasSetDataAside() throws IOException {
@@ -160,6 +171,10 @@ final class DataFolder implements AutoCloseable {
 
   private Path data() {
     return dir.resolve("data");
+  }
+
+  private Path onlyCopyMark() {
+    return data().resolve("only-copy");
   }
 
   private Path distrustMark() {

@@ -20,6 +20,9 @@ final class Emergencies implements RaftReplication.Alarms {
   private final DataFolder folder;
   private final boolean hasPeers;
 
+  /**
+   * @param hasPeers by the options, which only a founder needs to be given
+   */
   Emergencies(DataFolder folder, boolean hasPeers) {
     this.folder = folder;
     this.hasPeers = hasPeers;
@@ -32,7 +35,7 @@ final class Emergencies implements RaftReplication.Alarms {
 
   @Override
   public synchronized void outdated(String evidence) {
-    if (!hasPeers) {
+    if (!hasPeers || folder.holdsOnlyCopy()) {
       halt("The only copy of the data is damaged; restore a backup", new Error(evidence));
     }
     try {

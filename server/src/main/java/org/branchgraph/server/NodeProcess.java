@@ -42,7 +42,7 @@ public final class NodeProcess {
     var emergencies = new Emergencies(folder, settings.rules().getReplicas() > 1);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
     try {
-      new NodeProcess(settings, certificates, folder, emergencies).run(emergencies);
+      new NodeProcess(settings, certificates, folder, emergencies).run(folder, emergencies);
     } catch (IOException | IOError e) {
       if (Emergencies.isDamage(e)) {
         emergencies.failed(e);
@@ -106,7 +106,7 @@ public final class NodeProcess {
     return metrics;
   }
 
-  private void run(Emergencies emergencies) {
+  private void run(DataFolder folder, Emergencies emergencies) {
     LOG.info(
         "Node {} listens on {}, with {} lanes and its data in {}",
         settings.labels().name(),
@@ -116,6 +116,7 @@ public final class NodeProcess {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     var unused =
         node.start()
+            .thenRun(() -> noteIfOnlyCopy(folder))
             .whenComplete(
                 (ready, error) -> {
                   if (error != null) {
@@ -125,6 +126,16 @@ public final class NodeProcess {
                   LOG.info("Serving");
                 });
     lanes.start();
+  }
+
+  private void noteIfOnlyCopy(DataFolder folder) {
+    if (node.replicasPerShard() == 1) {
+      try {
+        folder.noteOnlyCopy();
+      } catch (IOException e) {
+        throw new IOError(e);
+      }
+    }
   }
 
   private void stop() {

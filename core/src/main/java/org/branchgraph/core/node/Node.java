@@ -12,6 +12,7 @@ import org.branchgraph.core.cluster.ClusterClock;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.collector.Collector;
@@ -104,6 +105,11 @@ public final class Node {
   /** Whether it belongs to a cluster, and is not draining. */
   public boolean isReady() {
     return membership.hasJoined() && !membership.isDraining();
+  }
+
+  /** As its cluster was founded. Ask once it has joined. */
+  public int replicasPerShard() {
+    return Roster.rules(catalog.view()).getReplicas();
   }
 
   /** The lanes on which clients are served: all but the control lane, unless that is all. */
