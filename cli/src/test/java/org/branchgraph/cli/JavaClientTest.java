@@ -105,6 +105,8 @@ class JavaClientTest {
         });
     try (Transaction tx = branch.transaction(WEAK)) {
       assertThat(tx.linksFrom("b", "has").map(Link::target).sorted()).isEqualTo(ids);
+      assertThat(tx.linksFromAsync("b", "has").join()).hasSameSizeAs(ids);
+      assertThat(tx.linksToAsync("g7", null).join()).map(Link::source).containsExactly("b");
       assertThat(tx.traverse(Traversal.out("b")).sorted()).isEqualTo(ids);
       assertThat(tx.scan("Gauge").map(Entity::id).sorted()).isEqualTo(ids);
       assertThat(tx.getMany(ids, false).stream().map(found -> found.orElseThrow().id()))

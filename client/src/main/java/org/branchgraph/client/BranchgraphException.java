@@ -1,5 +1,7 @@
 package org.branchgraph.client;
 
+import static org.branchgraph.api.CallHeaders.ERROR;
+
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.Objects;
@@ -9,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The base of every error. Thrown itself only for an internal error of a node. */
 public class BranchgraphException extends RuntimeException {
-  private static final Metadata.Key<String> CODE =
-      Metadata.Key.of("branchgraph-error", Metadata.ASCII_STRING_MARSHALLER);
 
   private final ErrorCode code;
 
@@ -30,7 +30,7 @@ public class BranchgraphException extends RuntimeException {
   /** The error of a failed call: the node's own if it answered, else the transport's. */
   static BranchgraphException of(String node, Status status, @Nullable Metadata trailers) {
     String message = Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
-    String name = trailers == null ? null : trailers.get(CODE);
+    String name = trailers == null ? null : trailers.get(ERROR);
     var named = name == null ? null : ErrorCode.getDescriptor().findValueByName(name);
     if (named != null) {
       return of(ErrorCode.valueOf(named), message);

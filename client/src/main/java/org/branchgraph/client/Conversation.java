@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
@@ -56,7 +57,7 @@ final class Conversation {
       return CompletableFuture.failedFuture(failure);
     }
     if (anchor == null && !edits.isEmpty()) {
-      anchor = Edits.owner(edits.get(0));
+      anchor = Anchors.of(edits.get(0));
     }
     var exchange = new Exchange(edits, operation);
     exchange.proceed();

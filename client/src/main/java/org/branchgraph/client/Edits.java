@@ -41,21 +41,6 @@ final class Edits {
     return taken;
   }
 
-  /** The entity that an edit changes. */
-  static String owner(Edit edit) {
-    return switch (edit.getKindCase()) {
-      case CREATE -> edit.getCreate().getId();
-      case PUT -> edit.getPut().getId();
-      case SET -> edit.getSet().getId();
-      case ADD -> edit.getAdd().getId();
-      case SET_CONTENT -> edit.getSetContent().getId();
-      case LINK -> edit.getLink().getSource();
-      case UNLINK -> edit.getUnlink().getSource();
-      case DELETE -> edit.getDelete();
-      case KIND_NOT_SET -> "";
-    };
-  }
-
   static String id(String id) {
     return Values.text("an id", id);
   }

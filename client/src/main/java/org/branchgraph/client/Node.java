@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
+import static org.branchgraph.api.CallHeaders.LANE;
 
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
@@ -29,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection to one node, and what the client knows of the node's health. */
 final class Node {
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-  private static final Metadata.Key<String> LANE =
-      Metadata.Key.of("branchgraph-lane", Metadata.ASCII_STRING_MARSHALLER);
   private static final int MESSAGE_BYTES_MAX = 128 << 20;
   private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
   private static final long SHUN_TIME = SECONDS.toNanos(5);

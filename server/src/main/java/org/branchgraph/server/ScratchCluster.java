@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.branchgraph.api.CallHeaders;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.Policy;
 import org.branchgraph.core.cluster.Rules;
@@ -128,8 +129,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   /** An admin's channel to a node. It closes with the cluster at the latest. */
   synchronized ManagedChannel connect(int node) {
     Metadata headers = new Metadata();
-    headers.put(
-        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
+    headers.put(CallHeaders.AUTHORIZATION, "Bearer " + token);
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(entrances.get(node), trust)
             .directExecutor()

@@ -1,6 +1,7 @@
 package org.branchgraph.core.catalog;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt32Value;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,7 +21,10 @@ public interface CatalogView {
   @Nullable Branch branch(int id);
 
   /** The live branch with this name. */
-  @Nullable Branch branchNamed(String name);
+  default @Nullable Branch branchNamed(String name) {
+    UInt32Value id = get(Table.NAMES, name);
+    return id == null ? null : branch(id.getValue());
+  }
 
   /** All of them, deleted or not, in order of id. */
   Stream<Branch> branches();

@@ -133,12 +133,6 @@ public final class Draft implements Catalog.Update {
   }
 
   @Override
-  public @Nullable Branch branchNamed(String name) {
-    UInt32Value id = get(Table.NAMES, name);
-    return id == null ? null : branch(id.getValue());
-  }
-
-  @Override
   public Stream<Branch> branchesAfter(String name) {
     guard(Table.BRANCHES.path(""), true);
     return base.branchesAfter(name);

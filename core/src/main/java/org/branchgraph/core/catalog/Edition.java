@@ -2,7 +2,6 @@ package org.branchgraph.core.catalog;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -136,12 +135,6 @@ final class Edition implements CatalogView {
     }
     Row row = branches.get(id);
     return row == null ? null : shortcuts.remember(row.as(Table.BRANCHES));
-  }
-
-  @Override
-  public @Nullable Branch branchNamed(String name) {
-    UInt32Value id = get(Table.NAMES, name);
-    return id == null ? null : branch(id.getValue());
   }
 
   @Override

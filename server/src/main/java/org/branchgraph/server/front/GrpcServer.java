@@ -2,6 +2,7 @@ package org.branchgraph.server.front;
 
 import static io.grpc.ServerInterceptors.intercept;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.branchgraph.api.CallHeaders.LANE;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
@@ -47,8 +48,6 @@ public final class GrpcServer implements AutoCloseable {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
   private static final int UNARY_CALLS_MAX = 4096;
-  private static final Metadata.Key<String> LANE =
-      Metadata.Key.of("branchgraph-lane", Metadata.ASCII_STRING_MARSHALLER);
   private static final int CORES_PER_THREAD = 3;
 
   private final List<Frontend> frontends;

@@ -1,5 +1,7 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
+import static org.branchgraph.api.CallHeaders.ERROR;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.base.Ascii;
@@ -13,11 +15,6 @@ import org.branchgraph.core.runtime.Lane;
 /** A gRPC call that one lane answers. A {@link ServerCall} is not thread-safe, so only it may. */
 abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
   static final long AUTHENTICATION_MILLIS = 5_000;
-
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-  private static final Metadata.Key<String> ERROR =
-      Metadata.Key.of("branchgraph-error", Metadata.ASCII_STRING_MARSHALLER);
 
   /** Escaped, a message this long still fits in the 8 KiB of trailers that any client accepts. */
   private static final int MESSAGE_CHARS_MAX = 700;

@@ -5,6 +5,7 @@ import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.Edit;
@@ -48,7 +49,7 @@ public final class SimTransaction implements Edits {
   public void edit(Edit edit) {
     if (!edited) {
       edited = true;
-      resolve.setAnchor(anchorOf(edit));
+      resolve.setAnchor(Anchors.of(edit));
     }
     unsent.add(edit);
   }
@@ -220,18 +221,5 @@ public final class SimTransaction implements Edits {
       throw new ClientError(reply.getProblem());
     }
     return reply;
-  }
-
-  private static String anchorOf(Edit edit) {
-    return switch (edit.getKindCase()) {
-      case CREATE -> edit.getCreate().getId();
-      case PUT -> edit.getPut().getId();
-      case SET -> edit.getSet().getId();
-      case ADD -> edit.getAdd().getId();
-      case SET_CONTENT -> edit.getSetContent().getId();
-      case LINK -> edit.getLink().getSource();
-      case UNLINK -> edit.getUnlink().getSource();
-      case DELETE, KIND_NOT_SET -> edit.getDelete();
-    };
   }
 }
