@@ -18,6 +18,7 @@ class ElectionsTest {
     assertThat(elections.lost("a:1")).isTrue();
     assertThat(elections.lost("a:1")).isFalse();
     assertThat(elections.lease().call(Elections::timeoutInScope)).isZero();
+    assertThat(Elections.timeoutInScope()).isPositive();
     assertThat(elections.fullLease().call(Elections::timeoutInScope)).isPositive();
 
     elections.settled("a:1");
