@@ -57,9 +57,11 @@ final class SmallMerge implements Outcome {
     records = 0;
     bytes = 0;
     Merge merge = new Merge(gateway, request, source.snapshot(), Side.of(tx), () -> deadline);
+    // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
+    // commits above that stamp would pass for changes of the source.
     MergeResult result =
         merge.decide(
-            () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot()), 1, this);
+            () -> Snapshots.view(gateway.catalog().view(), tx.branch(), Long.MAX_VALUE), 1, this);
     if (merge.isWanted()) {
       writes.forEach(tx::write);
       result = result.toBuilder().setStamp(tx.commit()).build();

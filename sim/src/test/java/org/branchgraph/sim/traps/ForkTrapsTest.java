@@ -2,9 +2,14 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
@@ -78,6 +83,26 @@ class ForkTrapsTest {
 
           assertThat(levelWithoutContent(viaOneNode.fork("late"), stage.left)).isEqualTo(1L);
           assertThat(levelWithoutContent(early, stage.left)).isEqualTo(0L);
+        });
+  }
+
+  @Test
+  void aMergeStartsFromAForkPointThatIsAheadOfTheClock() {
+    Stage.play(
+        stage -> {
+          String id = stage.world.pick(List.of(stage.left, stage.right));
+          runAhead(stage, id);
+          stage.main.fork("fork").write(tx -> tx.set(id, Map.of("depth", 1)));
+          stage.main.write(tx -> tx.set(id, Map.of("level", 2)));
+          var merge = MergeRequest.newBuilder().setSource("fork").setTarget("main");
+          merge.setPrefer(Side.SOURCE).setPieceRecords(stage.world.chance(0.25) ? 1 : 0);
+
+          MergeResult result =
+              stage.cluster.client().call(MergesGrpc.getMergeMethod(), merge.build());
+
+          assertThat(stage.level(id)).as("which the fork never changed").isEqualTo(2);
+          assertThat(stage.main.strong().number(id, "depth")).isOne();
+          assertThat(result.getConflictCount()).isZero();
         });
   }
 
