@@ -31,7 +31,7 @@ it on the lanes. The time was in cache misses: on these machines a chase through
 The buffer chains changes by position, so a read of one entity merges a few of them over RocksDB's cursor. A scan
 that would have to merge thousands drains the buffer instead.
 
-Three things went wrong on the way.
+Four things went wrong on the way.
 
 - The collector opens a cursor for each page, so it drained the buffer many times a second, and the sorting gained
   little: its workers spent 4.5% of the CPU on inserts. It now settles the store once and reads what RocksDB has.
@@ -40,6 +40,9 @@ Three things went wrong on the way.
 - Scans of one position had a prefix filter but no upper bound. A seek that found nothing then walked over every
   cleared range beyond it. After 3,000 branches were erased, single seeks stalled lanes for 20 ms, and the rate
   search fell from 76,000 to 30,000 commits/s. A watchdog that printed the stack of slow lane tasks found it.
+- Pruning deletes thousands of a hot entity's versions in a second. A read of it then passed the limit of 4,096 changes, and drained
+  the buffer on its lane: a stall of 100 to 175 ms, three to six times in 40 s. A read of one position now gathers up to 32,768, and
+  only wakes the drainer.
 
 Iterators for such scans are kept between writes, since making one was a third of a seek. Compactions no longer
 move old content (1.5% of the CPU); it is repacked only when 35% of it is dead.

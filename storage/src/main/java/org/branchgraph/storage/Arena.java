@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Arena {
   private static final int BYTES_PER_CHANGE = 64;
-  private static final int NONE = -1;
 
   private final BatchEncoder encoder;
   private final byte[] bytes;
@@ -93,29 +92,31 @@ final class Arena {
     long first = prefix(range.from(), 0, range.from().length);
     long last = prefix(range.to(), 0, range.to().length);
     if (first == last || (last == first + 1 && range.to().length <= Long.BYTES)) {
-      for (int i = newest.get(chainOf(first)) - 1; i >= from && overlay.spend(); i = earlier[i]) {
-        offer(i < to && prefixes[i] == first ? i : NONE, family, overlay);
+      overlay.noteSinglePosition();
+      for (int i = newest.get(chainOf(first)) - 1; i >= from; i = earlier[i]) {
+        // Sharing a chain with a busy prefix is no reason to give up, and have a lane drain it all.
+        if (i < to && prefixes[i] == first && !offer(i, family, overlay)) {
+          return;
+        }
       }
       return;
     }
     for (int i = to - 1; i >= from; i--) {
-      if (prefixes[i] >= first && prefixes[i] <= last) {
-        if (!overlay.spend()) {
-          return;
-        }
-        offer(i, family, overlay);
+      if (prefixes[i] >= first && prefixes[i] <= last && !offer(i, family, overlay)) {
+        return;
       }
     }
   }
 
-  private void offer(int index, byte family, Overlay overlay) {
-    if (index != NONE
-        && bytes[offsets[index] + 1] == family
+  /** Returns whether the overlay takes more. */
+  private boolean offer(int index, byte family, Overlay overlay) {
+    if (bytes[offsets[index] + 1] == family
         && !isClear(index)
         && compareKey(index, overlay.range().from()) >= 0
         && compareKey(index, overlay.range().to()) < 0) {
       overlay.addOlder(field(keyField(index)), isPut(index) ? field(keyEnd(index)) : null);
     }
+    return overlay.spend();
   }
 
   /**

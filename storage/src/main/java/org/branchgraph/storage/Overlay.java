@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class Overlay {
   private static final int STEPS_MAX = 4096;
 
+  /** Lanes read single positions. Pruning can change one many times, and a drain takes 100 ms. */
+  private static final int STEPS_MAX_AT_A_POSITION = 32_768;
+
   /** Stands for a deleted key, by its identity. */
   private static final byte[] DELETED = {};
 
   private final KeyRange range;
   private final NavigableMap<byte[], byte[]> changes = new TreeMap<>(Arrays::compareUnsigned);
-  private int stepsLeft = STEPS_MAX;
+  private int steps;
+  private int stepsMax = STEPS_MAX;
 
   Overlay(KeyRange range) {
     this.range = range;
@@ -29,15 +33,24 @@ final class Overlay {
 
   /** Counts a step of the search, and says whether it may be taken. */
   boolean spend() {
-    return --stepsLeft > 0;
+    return ++steps < stepsMax;
+  }
+
+  void noteSinglePosition() {
+    stepsMax = STEPS_MAX_AT_A_POSITION;
+  }
+
+  /** Whether later reads of the range would gain much from a drain. */
+  boolean wasDear() {
+    return steps >= STEPS_MAX;
   }
 
   void giveUp() {
-    stepsLeft = 0;
+    steps = STEPS_MAX_AT_A_POSITION;
   }
 
   boolean isComplete() {
-    return stepsLeft > 0;
+    return steps < stepsMax;
   }
 
   boolean isEmpty() {

@@ -146,6 +146,9 @@ final class WriteBuffer implements AutoCloseable {
       readers.readLock().unlock();
     }
     if (overlay.isComplete()) {
+      if (overlay.wasDear()) {
+        LockSupport.unpark(drainer);
+      }
       return overlay.over(stored);
     }
     stored.close();
