@@ -66,6 +66,13 @@ buffered an edit never gave its turns back. Virtual ms for 240 transfers on thre
 | **The check, and turns given back unless a commit was sent** (three runs) | 2,341 to 4,877 | 2,223 to 3,837 |
 | That, and an older commit cuts a turn short (three runs) | 2,503 to 2,534 | 2,728 to 3,975 |
 
+**A queue that never drained.** At 100,000 commits/s the night's strong p99 was often 4.9 s, for the whole run. The hottest
+entity of the hottest fork is read by 40 strong transactions a second, and a log of its turns showed 8 ms each, so there was room for
+three times as many. But once a cold start had made the queue 2.4 s long, its oldest members were those whose callers had timed out
+a moment before. One turn in six went to such a one and ran its full 100 ms, which kept the queue at that length. A place now
+ends before its owner's deadline, and whatever turns a transaction has are given back when it fails. My first guess had been that
+a turn took too many log rounds. One of them was indeed needless, and is gone: a write waited for a logged commit that had only read the entity.
+
 **What turns cannot do.** In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong
 transactions read it. Each holds it for a client round trip, a prepare and a decision. At 10 ms a turn
 that is 100 such transactions a second, or about 16,000 commits a second for the whole mix at full

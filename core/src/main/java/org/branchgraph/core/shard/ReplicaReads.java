@@ -125,7 +125,9 @@ final class ReplicaReads {
     Leader leader = replica.requireLeader();
     long position = Keys.position(request.getLayer(), request.getReads().getSpans(0).getFrom());
     replica.requireHolds(position);
-    leader.reservations.await(position, request.getClaim());
+    if (!leader.reservations.await(position, request.getClaim(), request.getWaitMillis())) {
+      return Stamped.getDefaultInstance();
+    }
     awaitWrites(leader, position, request.getClaim());
     return Stamped.newBuilder().setStamp(latest(leader, request.getLayer())).build();
   }

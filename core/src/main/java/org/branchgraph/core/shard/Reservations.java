@@ -1,7 +1,5 @@
 package org.branchgraph.core.shard;
 
-import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
@@ -25,9 +23,6 @@ final class Reservations {
   private static final long HURRIED_TURN_MILLIS = 10;
   private static final int DOUBLINGS_MAX = 1;
   private static final int QUEUE_MAX = 1024;
-
-  /** Shorter than a gateway waits for an answer, so that it never takes a queue for a dead node. */
-  private static final long WAIT_MILLIS = 500;
 
   private static final long ABSENCE_NANOS_MAX = 2_000_000_000;
 
@@ -61,9 +56,9 @@ final class Reservations {
    * A place in a queue. Its owner keeps it by asking again, and is passed over while it is not
    * asking, so one that has died or given up delays nobody.
    *
-   * @param called done once the turn has come, or the wait is over
+   * @param called true once the turn has come, and false once the wait is over
    */
-  private record Place(Claim claim, long askedNanos, Promise<Done> called) {}
+  private record Place(Claim claim, long askedNanos, Promise<Boolean> called) {}
 
   private static final class Queue {
     final Map<Long, Place> byOwner = new LinkedHashMap<>();
@@ -99,29 +94,29 @@ final class Reservations {
     }
   }
 
-  /** Waits for a turn, if the queue has room. Fails with {@code LOCKED} if it has not come yet. */
-  void await(long position, Claim claim) {
+  /** Waits for a turn, if the queue has room. Returns false if the time runs out first. */
+  boolean await(long position, Claim claim, long millis) {
     take(position, claim);
     Turn turn = Invariants.present(current(position), "a turn");
     Map<Long, Place> places = queues.get(position).byOwner;
     if (turn.claim.getOwner() == claim.getOwner()
         || (places.size() >= QUEUE_MAX && !places.containsKey(claim.getOwner()))) {
-      return;
+      return true;
     }
-    Promise<Done> called = new Promise<>();
+    Promise<Boolean> called = new Promise<>();
     places.put(claim.getOwner(), new Place(claim, lane.nanos(), called));
 
     if (claim.getHolding()) {
       hurry(position, turn, claim);
     }
     lane.schedule(
-        WAIT_MILLIS,
+        millis,
         () -> {
           if (!called.isDone()) {
-            called.fail(LOCKED.because("many transactions are queuing for the same entity"));
+            called.complete(false);
           }
         });
-    called.await();
+    return called.await();
   }
 
   /** The two may be waiting for each other, so the older one does not wait long. */
@@ -194,7 +189,7 @@ final class Reservations {
     }
     places.remove(next.claim().getOwner());
     begin(position, next.claim());
-    next.called().complete(Done.DONE);
+    next.called().complete(true);
   }
 
   /** The oldest of those that hold up others elsewhere, or else the oldest. */

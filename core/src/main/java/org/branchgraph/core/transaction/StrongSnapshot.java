@@ -122,7 +122,7 @@ final class StrongSnapshot implements Snapshot {
       }
       ReadReply reply = gateway.reader().readLayer(request.build(), deadline);
       if (!reply.hasContention()) {
-        turns.noteRead(reply);
+        turns.noteRead(request.getSpansList(), reply);
         return reply;
       }
       // The leaders that turned it back had proved themselves first.
@@ -173,9 +173,7 @@ final class StrongSnapshot implements Snapshot {
   }
 
   void releaseTurns() {
-    if (turns.inUse() && read.size() <= FEW_SPANS) {
-      turns.release(reads());
-    }
+    turns.release();
   }
 
   private void remember(List<Span> spans, List<Page> pages) {

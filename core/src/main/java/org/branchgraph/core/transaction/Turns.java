@@ -1,5 +1,8 @@
 package org.branchgraph.core.transaction;
 
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+
+import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
@@ -21,9 +24,18 @@ import org.branchgraph.core.shard.TurnRequest;
 final class Turns {
   private static final long RELEASE_MILLIS = 1000;
 
+  /** Shorter than the wait for an answer, so that a queue is never taken for a dead node. */
+  private static final long ASK_MILLIS = 500;
+
+  /** A turn that came later than this before the deadline would go unused, and hold up others. */
+  private static final long RESERVE_MILLIS = 100;
+
   private final Gateway gateway;
   private final int layer;
   private final Claim claim;
+
+  /** Where it may have a turn. */
+  private final List<Span> held = new ArrayList<>(0);
 
   /** It has read under a turn, and so cannot give that back. */
   private boolean inUse;
@@ -34,29 +46,43 @@ final class Turns {
     this.claim = claim;
   }
 
-  void noteRead(ReadReply reply) {
-    inUse |= reply.getTookTurn();
-  }
-
-  boolean inUse() {
-    return inUse;
+  void noteRead(List<Span> spans, ReadReply reply) {
+    if (reply.getTookTurn()) {
+      inUse = true;
+      held.addAll(spans);
+    }
   }
 
   /** Waits for the turn that a read of these spans lacked, and returns a stamp to read at. */
   long queue(Contention contention, List<Span> spans, Deadline deadline) {
     boolean keeps = inUse || Claims.OLDEST_FIRST.compare(claim, contention.getHolder()) < 0;
-    if (!keeps && spans.size() > 1) {
-      release(Reads.newBuilder().addAllSpans(spans).build());
+    if (spans.size() > 1) {
+      held.addAll(spans);
+    }
+    if (!keeps) {
+      release();
     }
     Span span = contention.getSpan();
-    TurnRequest request =
+    held.add(span);
+    TurnRequest.Builder request =
         TurnRequest.newBuilder()
             .setLayer(layer)
             .setReads(Reads.newBuilder().addSpans(span))
-            .setClaim(claim.toBuilder().setHolding(keeps))
-            .build();
+            .setClaim(claim.toBuilder().setHolding(keeps));
+    long millis = deadline.millisLeft();
+    Deadline patience = deadline.within(millis - Math.min(millis / 4, RESERVE_MILLIS));
+    while (!patience.passed()) {
+      request.setWaitMillis((int) Math.min(ASK_MILLIS, patience.millisLeft()));
+      long stamp = ask(Keys.position(layer, span.getFrom()), request.build(), deadline);
+      if (stamp != 0) {
+        return stamp;
+      }
+    }
+    throw LOCKED.because("many transactions are queuing for the same entity");
+  }
+
+  private long ask(long position, TurnRequest request, Deadline deadline) {
     Router router = gateway.router();
-    long position = Keys.position(layer, span.getFrom());
     return router
         .routed(
             deadline,
@@ -67,7 +93,12 @@ final class Turns {
   }
 
   /** Lets others go on at once, instead of when the turns run out. Does not wait. */
-  void release(Reads reads) {
+  void release() {
+    if (held.isEmpty()) {
+      return;
+    }
+    Reads reads = Reads.newBuilder().addAllSpans(held).build();
+    held.clear();
     TurnRequest.Builder request = TurnRequest.newBuilder().setLayer(layer).setClaim(claim);
     Router router = gateway.router();
     Deadline deadline = gateway.lane().deadline(RELEASE_MILLIS);

@@ -42,6 +42,34 @@ class ContentionTest {
   }
 
   @Test
+  void turnsAreNotSpentOnThoseWhoseTimeHasRunOut() {
+    Seeds.run(
+        4,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(3)).client().withTimeout(1000).branch("main");
+          main.write(tx -> tx.create("hot", "Account", Map.of("amount", 0)));
+          world.network().setDelay(2, 4);
+          List<Promise<Done>> work = new ArrayList<>();
+          List<Long> millis = new ArrayList<>();
+          for (int i = 0; i < 1400; i++) {
+            work.add(
+                world.start(
+                    () -> {
+                      long began = world.millis();
+                      main.write(
+                          tx -> tx.set("hot", Map.of("amount", tx.number("hot", "amount") + 1)));
+                      millis.add(world.millis() - began);
+                    }));
+            world.sleep(i < 600 ? 0 : 40);
+          }
+          Promise.awaitAll(work);
+
+          assertThat(millis.getLast()).isLessThan(500);
+        });
+  }
+
+  @Test
   void transfersThatWaitForEachOtherInARingKeepMoving() {
     Seeds.run(
         4,
