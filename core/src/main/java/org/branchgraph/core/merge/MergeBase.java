@@ -26,6 +26,9 @@ import org.branchgraph.core.view.View;
  * descent or through an earlier merge in either direction.
  */
 final class MergeBase {
+  /** A snapshot of one side, and the other side's stamp at which it was merged there. */
+  private record Merged(View view, long at) {}
+
   private MergeBase() {}
 
   /** The records, for the target, of how far each of the source's layers is merged into it now. */
@@ -67,28 +70,36 @@ final class MergeBase {
       candidates.add(common);
     }
     Retained retained = new Retained(catalog);
-    addMerged(catalog, retained, source, targetMarkers, candidates);
-    addMerged(catalog, retained, target, sourceMarkers, candidates);
+    List<Merged> forth = merged(catalog, retained, source, targetMarkers);
+    List<Merged> back = merged(catalog, retained, target, sourceMarkers);
+    candidates.addAll(notHeldBy(back, forth));
+    candidates.addAll(notHeldBy(forth, back));
     return candidates.stream().max(Comparator.comparingLong(View::stamp)).orElse(Delta.NOTHING);
   }
 
-  private static void addMerged(
-      CatalogView catalog,
-      Retained retained,
-      View merged,
-      List<List<Version>> markers,
-      List<View> candidates) {
+  /** Stamps of two branches do not say which merge came later, since either may run ahead. */
+  private static List<View> notHeldBy(List<Merged> opposite, List<Merged> merges) {
+    return merges.stream()
+        .filter(merge -> opposite.stream().allMatch(other -> other.view().stamp() < merge.at()))
+        .map(Merged::view)
+        .toList();
+  }
+
+  private static List<Merged> merged(
+      CatalogView catalog, Retained retained, View side, List<List<Version>> markers) {
+    List<Merged> merges = new ArrayList<>();
     for (int i = 0; i < markers.size(); i++) {
-      Layer layer = merged.layers().get(i);
+      Layer layer = side.layers().get(i);
       Branch branch = Snapshots.branch(catalog, layer.id());
       for (Version marker : markers.get(i)) {
         long stamp = Math.min(layer.stamp(), stamp(marker));
         // An older stamp is that of an earlier branch with the same id.
         if (stamp > branch.getForkedAt() && retained.holds(branch, stamp)) {
-          candidates.add(Snapshots.view(catalog, branch, stamp));
+          merges.add(new Merged(Snapshots.view(catalog, branch, stamp), marker.getStamp()));
         }
       }
     }
+    return merges;
   }
 
   private static long stamp(Version marker) {

@@ -94,16 +94,38 @@ class ForkTrapsTest {
           runAhead(stage, id);
           stage.main.fork("fork").write(tx -> tx.set(id, Map.of("depth", 1)));
           stage.main.write(tx -> tx.set(id, Map.of("level", 2)));
-          var merge = MergeRequest.newBuilder().setSource("fork").setTarget("main");
-          merge.setPrefer(Side.SOURCE).setPieceRecords(stage.world.chance(0.25) ? 1 : 0);
 
-          MergeResult result =
-              stage.cluster.client().call(MergesGrpc.getMergeMethod(), merge.build());
+          MergeResult result = merge(stage, "fork", "main", Side.SOURCE);
 
           assertThat(stage.level(id)).as("which the fork never changed").isEqualTo(2);
           assertThat(stage.main.strong().number(id, "depth")).isOne();
           assertThat(result.getConflictCount()).isZero();
         });
+  }
+
+  @Test
+  void aMergeStartsFromTheLastOneWhicheverBranchStampsAhead() {
+    Stage.play(
+        stage -> {
+          SimBranch fork = stage.main.fork("fork");
+          runAhead(stage, stage.left);
+          merge(stage, "main", "fork", Side.NEITHER);
+          fork.write(tx -> tx.set(stage.right, Map.of("level", 1)));
+          merge(stage, "fork", "main", Side.NEITHER);
+          fork.write(tx -> tx.set(stage.right, Map.of("level", 2)));
+
+          MergeResult result = merge(stage, "fork", "main", Side.TARGET);
+
+          assertThat(stage.level(stage.right)).as("which only the fork changed").isEqualTo(2);
+          assertThat(result.getConflictCount()).isZero();
+        });
+  }
+
+  /** In one transaction, or else in pieces. */
+  private static MergeResult merge(Stage stage, String source, String target, Side prefer) {
+    var request = MergeRequest.newBuilder().setSource(source).setTarget(target).setPrefer(prefer);
+    request.setPieceRecords(stage.world.chance(0.25) ? 1 : 0);
+    return stage.cluster.client().call(MergesGrpc.getMergeMethod(), request.build());
   }
 
   /** Reads with content pass the cache by. */
