@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.branchgraph.client.Database;
@@ -25,11 +26,12 @@ final class BackupCommand extends BulkCommand {
   private long since;
 
   @Override
-  void run(Database db) {
+  void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
+    Pump pump = new Pump(db::call, Transfer.workers());
     Pump.Result written =
-        new Pump(db::call, Transfer.workers())
-            .export(folder, branches, since, 0, transfer::progress);
+        new BackupFolder(folder)
+            .fill(() -> pump.export(folder, branches, since, 0, transfer::progress));
     transfer.report("Backed up", written.moved(), written.branches());
   }
 }

@@ -67,7 +67,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--host",
-      description = "Nodes with the same label never share a shard. Default: the HOST of --listen.")
+      description =
+          "Nodes with one label share no shard, if hosts suffice. Default: --listen's HOST.")
   private @Nullable String host;
 
   @Option(names = "--zone", description = "Replicas are spread over zones where possible.")

@@ -22,6 +22,11 @@ final class RestoreCommand extends BulkCommand {
   private List<Path> folders = List.of();
 
   @Override
+  void checkOptions() {
+    folders.forEach(folder -> new BackupFolder(folder).requireFinished());
+  }
+
+  @Override
   void run(Database db) {
     requireEmpty(db.branch("main"));
     Transfer transfer = new Transfer(output);

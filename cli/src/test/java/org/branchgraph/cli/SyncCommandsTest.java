@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.SyncProgressRequest;
 import org.branchgraph.api.SyncTargetGrpc;
@@ -122,6 +124,23 @@ class SyncCommandsTest {
       assertThat(Cli.run("restore", "--config", fresh.clientConfig(), dir).err())
           .contains("holds data");
     }
+  }
+
+  @Test
+  void restoreRefusesABackupThatWasCutShortButNotOneThatATypoLeftAlone() {
+    on(source, "backup", "--out", dir, "--branch", "main");
+    Cli typo = Cli.run("backup", "--config", source.clientConfig(), "--out", dir, "--branch", "x");
+    assertThat(typo.exitCode()).isOne();
+    new BackupFolder(dir).requireFinished();
+
+    Supplier<JsonNode> cutShort =
+        () -> {
+          on(source, "sync", "--export", dir, "--branch", "main");
+          throw new IllegalStateException("before the other branches");
+        };
+    assertThatIllegalStateException().isThrownBy(() -> new BackupFolder(dir).fill(cutShort));
+    assertThat(Cli.run("restore", "--config", partner.clientConfig(), dir).err())
+        .contains("did not finish");
   }
 
   @Test
