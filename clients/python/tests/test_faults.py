@@ -84,3 +84,14 @@ def test_an_unknown_outcome_is_resolved_once_the_node_answers_again(
     stamp = eventually(unknown.value.resolve, OutcomeUnknown)
     assert props(branch) == {"flow": 1 if stamp is None else 2}
     assert eventually(unknown.value.resolve, OutcomeUnknown) == stamp
+
+
+def test_a_fork_has_an_unknown_outcome_if_it_was_sent_and_not_answered(
+    cluster: Cluster, branch: Branch
+) -> None:
+    alone = cluster.connect(node=0, timeout=3).branch(branch.name)
+    with frozen(cluster, 0):
+        with pytest.raises(OutcomeUnknown):
+            alone.fork(f"{branch.name}-unanswered")
+        with pytest.raises(Unavailable):
+            cluster.connect(node=0, timeout=1).delete_branch(branch.name)

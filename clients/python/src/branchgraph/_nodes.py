@@ -12,13 +12,24 @@ from time import monotonic
 from google.protobuf.message import Message
 
 from branchgraph._config import Config
-from branchgraph._errors import InvalidArgument, Unavailable
+from branchgraph._errors import InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
 from branchgraph._session import SLOW, M, Session
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
 _RESERVE = 0.15
 _CLOSED = "the database was closed; connect again"
+_CHANGES = {
+    "Branches/Fork",
+    "Branches/DeleteBranch",
+    "Branches/UndeleteBranch",
+    "Branches/AlterBranch",
+    "Branches/CreateTag",
+    "Branches/DeleteTag",
+    "Merges/Merge",
+    "Tokens/CreateToken",
+    "Tokens/RevokeToken",
+}
 
 # Its own generator: the client neither follows nor disturbs a user's random.seed().
 _random = random.Random()
@@ -126,15 +137,23 @@ class Nodes:
     ) -> M:
         """Makes a unary call, again and elsewhere while nodes are unavailable and time is left."""
         attempts = Attempts(self, timeout)
+        unanswered = False
         while True:
             node = attempts.next("")
+            sent = False
             try:
-                return node.session().call(
-                    method, request, reply, attempts.deadline, attempts.may_move()
-                )
-            except Unavailable:
-                if not attempts.failed(node):
-                    raise
+                session = node.session()
+                session.await_greeting(attempts.deadline, attempts.may_move())
+                sent = True
+                return session.call(method, request, reply, attempts.deadline, attempts.may_move())
+            except Unavailable as error:
+                unanswered |= sent and isinstance(error, NodeLost)
+                if attempts.failed(node):
+                    continue
+                if unanswered and method in _CHANGES:
+                    message = f"the change may have been made; look first. Cause: {error}"
+                    raise OutcomeUnknown(message) from None
+                raise
 
     def close(self) -> None:
         self.closed = True

@@ -119,8 +119,7 @@ class Session:
     def call(
         self, method: str, request: Message, reply: type[M], deadline: float, movable: bool
     ) -> M:
-        """One attempt at a unary call."""
-        self.await_greeting(deadline, movable)
+        """One attempt at a unary call, after the greeting."""
         try:
             future = self._channel.unary_unary(f"/branchgraph.v1.{method}").future(
                 request.SerializeToString(), timeout=deadline - monotonic(), metadata=self._headers

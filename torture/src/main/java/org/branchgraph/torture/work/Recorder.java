@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.bench.Tasks;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.ExpiredException;
+import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.UnavailableException;
 import org.branchgraph.torture.check.Event.Surprise;
 import org.branchgraph.torture.check.History;
@@ -63,6 +65,15 @@ public final class Recorder {
       if (!isRefusal(e)) {
         surprise(work + " failed: " + e);
       }
+    }
+  }
+
+  /** At a stamp, or with 0 now. One that may have been made is left unused, like a refused one. */
+  static Branch fork(Branch parent, String name, long at) {
+    try {
+      return at == 0 ? parent.fork(name) : parent.fork(name, at);
+    } catch (OutcomeUnknownException e) {
+      throw new UnavailableException(e.toString());
     }
   }
 

@@ -160,7 +160,7 @@ public final class Revivals {
     abandoned.add(placed);
     String name = recorder.name("revival" + recorder.nextId());
     try {
-      Branch fork = at == 0 ? placed.branch.fork(name) : placed.branch.fork(name, at);
+      Branch fork = Recorder.fork(placed.branch, name, at);
       var forked = new Placed(placed.ring, fork);
       if (makeReachable.test(forked)) {
         Tasks.sleep(retention.multipliedBy(3).dividedBy(2));

@@ -195,7 +195,7 @@ public final class Transactions implements AutoCloseable {
     String name = recorder.name("fork" + recorder.nextId());
     long at = random.nextInt(3) == 0 ? parent.recentStamp() : 0;
     long began = System.nanoTime();
-    Branch fork = at == 0 ? parent.branch().fork(name) : parent.branch().fork(name, at);
+    Branch fork = Recorder.fork(parent.branch(), name, at);
     recorder
         .history()
         .add(new Event.Fork(name, parent.branch().name(), began, at, fork.forkedAt()));
