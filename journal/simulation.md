@@ -88,6 +88,16 @@ None had to be restored.
 | `torture` | Two new faults; a holder's own snapshot is counted | Stricter. |
 | `torture collector` | It demanded weak reads of each node during a partition, and sent none | A wrong test: any partition failed it, which showed only where `nft` is installed. The demand stays, and the scenario now has the readers. |
 
+A third model, the one that made the [independent check](promise-check.md), read those changes again, with the
+ones to tests that were added since 59d8d78 and then changed. It agrees with the table, and adds:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ElectionsTest` (32f898b) | No longer asked that the lease holds outside any scope | Restored. |
+| `LargeMergeTest` (094be4b) | Its watcher rolls back instead of committing | Stricter: a read whose commit would have failed is now judged too. |
+| `ContentionTest` (de1bc93), `FileCommandsTest` (6c819df), `LargeMergeTest` (fd0e8f3) | Steps moved into helpers | The same work and bounds. |
+| `SimCluster` (ebde8e7) | Every other seed has a tiny cache | Sound: no check changed, and both sizes are played. |
+
 ## Planted bugs
 
 One at a time, in a scratch copy. "Named" is the staged tests, at their usual seeds. "Campaign" is its
