@@ -23,8 +23,9 @@ import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's cache of the present state of its layers, kept exact by every write that it applies. A
- * seek in the store costs more than all the rest of a commit, and this spares nearly all of them.
+ * A replica's cache of the present state of its layers, kept exact by every write that it applies.
+ * A seek in the store costs more than all the rest of a commit, and this spares a leader nearly all
+ * of them.
  */
 final class Heads {
   private static final int SURVEY_STEPS_PER_TURN = 128;
@@ -40,18 +41,22 @@ final class Heads {
 
   private final Lane lane;
   private final Store store;
-  private final Shard shard;
+  private final @Nullable Shard surveyed;
   private final LongSupplier budgetBytes;
   private final Int2ObjectMap<LayerHead[]> layers = new Int2ObjectOpenHashMap<>();
   private long nextSurveyTurnNanos;
   private long bytesBeforeCheck;
   private boolean ageing;
 
-  Heads(Lane lane, Store store, Shard shard, LongSupplier budgetBytes) {
+  /**
+   * @param surveyed the shard whose empty hashes are worth knowing; without one, only the rows that
+   *     are read are kept
+   */
+  Heads(Lane lane, Store store, @Nullable Shard surveyed, LongSupplier budgetBytes) {
     presence = new Presence(lane, budgetBytes);
     this.lane = lane;
     this.store = store;
-    this.shard = shard;
+    this.surveyed = surveyed;
     this.budgetBytes = budgetBytes;
     nextSurveyTurnNanos = lane.nanos();
   }
@@ -128,9 +133,13 @@ final class Heads {
               .map(side -> new LayerHead(store, layer, side, this::grew))
               .toArray(LayerHead[]::new);
       layers.put(layer, sides);
-      long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
-      long to = Math.min(shard.getTo(), Keys.firstPosition(layer + 1));
-      survey(layer, sides, KeyRange.ofPositions(Column.GRAPH, from, to), 0);
+      if (surveyed == null) {
+        Arrays.stream(sides).forEach(head -> head.endSurvey(false));
+      } else {
+        long from = Math.max(surveyed.getFrom(), Keys.firstPosition(layer));
+        long to = Math.min(surveyed.getTo(), Keys.firstPosition(layer + 1));
+        survey(layer, sides, KeyRange.ofPositions(Column.GRAPH, from, to), 0);
+      }
     }
     return sides;
   }

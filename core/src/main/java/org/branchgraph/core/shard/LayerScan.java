@@ -25,8 +25,8 @@ final class LayerScan {
   /** Of the versions above the stamp, so many are looked at to see how long a read stays valid. */
   private static final int LATER_VERSIONS_MAX = 3;
 
-  /** With more records to look up one by one, a scan of the span is cheaper. */
-  private static final int REWOUND_MAX = 16;
+  /** So many records are looked up one by one, however short the page. */
+  private static final int FEW_REWOUND = 16;
 
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
@@ -49,7 +49,7 @@ final class LayerScan {
     this.request = request;
     this.stamp = stamp;
     // What forks inherit has a cache of its own, and is seldom the present state.
-    usesCache = replica.isLeader() && !request.getPinned() && !request.getHistory();
+    usesCache = !request.getPinned() && !request.getHistory();
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */
@@ -85,8 +85,9 @@ final class LayerScan {
     return validUntil;
   }
 
+  /** Whether most spans will be served from memory. */
   boolean usesCache() {
-    return usesCache;
+    return usesCache && replica.isLeader();
   }
 
   /** Makes the scan safe on a worker thread. */
@@ -98,7 +99,7 @@ final class LayerScan {
   List<Page> pages(List<Span> spans, long end) {
     List<Page> pages = new ArrayList<>(spans.size());
     try (SpanWalk opened =
-        usesCache ? null : SpanWalk.over(replica.store, request.getLayer(), spans)) {
+        usesCache() ? null : SpanWalk.over(replica.store, request.getLayer(), spans)) {
       walk = opened;
       for (Span span : spans) {
         Span held = Spans.before(span, request.getLayer(), end);
@@ -114,13 +115,16 @@ final class LayerScan {
     if (isSpent()) {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
-    Leader leader = usesCache ? replica.leader() : null;
+    Heads heads = usesCache ? replica.headsFor(request.getLayer(), span) : null;
     Heads.Present present =
-        leader == null
-            ? null
-            : leader.heads.read(request.getLayer(), span, request.getSince(), room());
-    if (present == null || (present.newest() > stamp && newer(present.page()) > REWOUND_MAX)) {
-      return readStore(span);
+        heads == null ? null : heads.read(request.getLayer(), span, request.getSince(), room());
+    if (present == null || (present.newest() > stamp && !isWorthRewinding(present.page()))) {
+      int visitedBefore = visited;
+      Page stored = readStore(span);
+      if (usesCache && heads == null) {
+        replica.longRows.scanned(request.getLayer(), span, visited - visitedBefore);
+      }
+      return stored;
     }
     boolean asItIs = present.newest() <= stamp && !request.getContent();
     Page page = asItIs ? present.page() : completed(present.page());
@@ -129,12 +133,16 @@ final class LayerScan {
     return page;
   }
 
-  private int newer(Page page) {
-    int count = 0;
+  /**
+   * Whether looking up the newer records beats a scan. With a fixed bound, reads of a long and busy
+   * entity would all become scans once they ran late, and so stay late.
+   */
+  private boolean isWorthRewinding(Page page) {
+    int newer = 0;
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-      count += record.stamp() > stamp ? 1 : 0;
+      newer += record.stamp() > stamp ? 1 : 0;
     }
-    return count;
+    return newer <= Math.max(FEW_REWOUND, page.getCount() / Skips.STEPS_PER_SEEK);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */

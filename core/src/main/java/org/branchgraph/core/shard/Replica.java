@@ -41,6 +41,7 @@ public final class Replica implements StateMachine {
   final Store store;
   final Locks locks = new Locks();
   final ShardState state;
+  final LongRows longRows;
   final Batcher<Refusal, Map<CommitId, Decision>> outcomes;
 
   private final int id;
@@ -63,6 +64,7 @@ public final class Replica implements StateMachine {
       Clock clock,
       Replicas.Listener listener,
       LongSupplier cacheBytes,
+      LongSupplier longRowBytes,
       Linger linger) {
     this.linger = linger;
     this.cacheBytes = cacheBytes;
@@ -72,6 +74,7 @@ public final class Replica implements StateMachine {
     this.clock = clock;
     this.listener = listener;
     openedNanos = lane.nanos();
+    longRows = new LongRows(lane, () -> new Heads(lane, store, null, longRowBytes));
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
@@ -219,6 +222,7 @@ public final class Replica implements StateMachine {
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
+    longRows.written(batch);
 
     if (leading != null) {
       leading.heads.written(batch);
@@ -230,6 +234,7 @@ public final class Replica implements StateMachine {
   @Override
   public void lead(long term) {
     follow(null);
+    longRows.forget();
     leader =
         new Leader(
             this,
@@ -257,12 +262,14 @@ public final class Replica implements StateMachine {
   public void restoring() {
     restores++;
     follow(leadingNode);
+    longRows.forget();
     state.forget();
   }
 
   @Override
   public void restored() {
     restores++;
+    longRows.forget();
     state.load();
   }
 
@@ -278,6 +285,11 @@ public final class Replica implements StateMachine {
 
   @Nullable Leader leader() {
     return leader;
+  }
+
+  /** The cache that serves the span, if there is one. */
+  @Nullable Heads headsFor(int layer, Span span) {
+    return leader == null ? longRows.holding(layer, span) : leader.heads;
   }
 
   Leader requireLeader() {

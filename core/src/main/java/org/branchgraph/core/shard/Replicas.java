@@ -95,6 +95,12 @@ public final class Replicas {
     return cacheBytes / Math.max(1, leaders());
   }
 
+  /** Together they may take a quarter of what the leaders have, on top of it. */
+  private long longRowBytesPerFollower() {
+    long users = replicas.values().stream().filter(each -> each.longRows.isInUse()).count();
+    return cacheBytes / 4 / Math.max(1, users);
+  }
+
   private ReplicaStatus status(int shard, int layer) {
     Replica replica = get(shard);
     ReplicaStatus.Builder status = replica.status(layer).toBuilder();
@@ -107,7 +113,15 @@ public final class Replicas {
   /** Loads whatever the store has of the shard, and starts its log. */
   public Replica open(int shard, Function<Replica, ReplicatedLog> opener) {
     Replica replica =
-        new Replica(shard, rpc.lane(), store, clock, listener, this::cacheBytesPerLeader, linger);
+        new Replica(
+            shard,
+            rpc.lane(),
+            store,
+            clock,
+            listener,
+            this::cacheBytesPerLeader,
+            this::longRowBytesPerFollower,
+            linger);
     replica.start(opener);
     replicas.put(shard, replica);
     return replica;

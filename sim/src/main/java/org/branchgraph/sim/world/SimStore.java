@@ -22,6 +22,7 @@ public final class SimStore implements Store {
   private @Nullable Treap[] sampled = current;
 
   private int statesSinceFlush = 1;
+  private long steps;
 
   public SimStore(RandomGenerator random) {
     this.random = random;
@@ -35,7 +36,12 @@ public final class SimStore implements Store {
 
   @Override
   public Cursor scan(KeyRange range) {
-    return new TreapCursor(current[range.column().ordinal()], range);
+    return new TreapCursor(current[range.column().ordinal()], range, () -> steps++);
+  }
+
+  /** How often its cursors have stepped. Work takes no virtual time, so this stands for it. */
+  public long steps() {
+    return steps;
   }
 
   @Override

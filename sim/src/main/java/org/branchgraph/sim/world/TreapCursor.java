@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class TreapCursor implements Cursor {
   private final @Nullable Treap root;
   private final KeyRange range;
+  private final Runnable onStep;
 
   /** The current node, then its ancestors that are still to come. */
   private final Deque<Treap> path = new ArrayDeque<>();
 
   private boolean closed;
 
-  TreapCursor(@Nullable Treap root, KeyRange range) {
+  TreapCursor(@Nullable Treap root, KeyRange range, Runnable onStep) {
+    this.onStep = onStep;
     this.root = root;
     this.range = range;
     seek(range.from());
@@ -42,6 +44,7 @@ final class TreapCursor implements Cursor {
 
   @Override
   public void next() {
+    onStep.run();
     Treap tree = current().right();
     path.pop();
     for (; tree != null; tree = tree.left()) {
