@@ -44,12 +44,17 @@ final class ReplicaReads {
     } else if (request.getFreshness() == Freshness.LATEST) {
       Leader leader = replica.requireLeader();
       if (request.getConfirm()) {
+        // With the turns taken first, the entry that proves the lead also clears the writes ahead.
+        takeTurns(leader, request, new LongArrayList());
         leader.proposer.nextEntry().await();
       }
-      Contention contention = request.hasClaim() ? takeTurns(leader, request) : null;
+      LongList turns = new LongArrayList();
+      Contention contention = takeTurns(leader, request, turns);
       if (contention != null) {
         return ReadReply.newBuilder().setContention(contention).build();
       }
+      tookTurn = !turns.isEmpty();
+      turns.forEach(position -> awaitWrites(leader, position, request.getClaim()));
       settled = Math.max(stamp, latest(leader, layer));
       stamp = stamp == 0 ? settled : stamp;
     }
@@ -132,14 +137,13 @@ final class ReplicaReads {
     return Stamped.newBuilder().setStamp(latest(leader, request.getLayer())).build();
   }
 
-  /** Takes all the turns that the read needs, or none. */
-  private @Nullable Contention takeTurns(Leader leader, ReadRequest request) {
-    if (request.getSpansCount() > RESERVED_ENTITIES_MAX) {
+  /** Takes all the turns that the read needs, and lists their positions, or takes none. */
+  private @Nullable Contention takeTurns(Leader leader, ReadRequest request, LongList wanted) {
+    if (!request.hasClaim() || request.getSpansCount() > RESERVED_ENTITIES_MAX) {
       return null;
     }
     int layer = request.getLayer();
     Claim claim = request.getClaim();
-    LongList wanted = new LongArrayList();
     for (Span span : request.getSpansList()) {
       if (Spans.isWithinEntity(span)) {
         long position = Keys.position(layer, span.getFrom());
@@ -155,9 +159,7 @@ final class ReplicaReads {
         }
       }
     }
-    tookTurn = !wanted.isEmpty();
     wanted.forEach(position -> leader.reservations.take(position, claim));
-    wanted.forEach(position -> awaitWrites(leader, position, claim));
     return null;
   }
 
