@@ -71,14 +71,25 @@ public final class Pages {
     PageCursor above = PageCursor.of(before(upper, resume));
     PageCursor below = PageCursor.of(before(lower, resume));
     PageWriter merged = new PageWriter(above.end - above.at + below.end - below.at);
-    for (; above.valid(); above.next()) {
+    while (above.valid()) {
       for (int order; below.valid() && (order = below.compareTo(above)) <= 0; below.next()) {
         if (order < 0) {
           merged.add(below);
         }
       }
       if (tombstones || above.isLive()) {
-        merged.add(above);
+        // The run up to the next record below is copied in one piece.
+        int from = above.at;
+        int count = 0;
+        do {
+          above.next();
+          count++;
+        } while (above.valid()
+            && (tombstones || above.isLive())
+            && (!below.valid() || below.compareTo(above) > 0));
+        merged.addPacked(above.array, from, above.at, count);
+      } else {
+        above.next();
       }
     }
     for (; below.valid(); below.next()) {

@@ -1,12 +1,13 @@
 package org.branchgraph.core.shard;
 
 import com.google.protobuf.Parser;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
@@ -29,7 +30,7 @@ final class ShardState {
   private final Locks locks;
   private final Map<Attempt, Undecided> undecided = new LinkedHashMap<>();
   private final Map<CommitId, Integer> refusals = new LinkedHashMap<>();
-  private final Map<Integer, LayerState> layers = new TreeMap<>();
+  private final Int2ObjectMap<LayerState> layers = new Int2ObjectOpenHashMap<>();
   private Progress progress = Progress.getDefaultInstance();
 
   /** These two are this replica's own figures, and no part of what all agree on. */
