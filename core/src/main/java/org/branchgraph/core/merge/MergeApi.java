@@ -93,6 +93,10 @@ public final class MergeApi {
   private Optional<MergeResult> begin(
       MergeRequest request, Branch source, Branch target, Deadline deadline) {
     SourcePin from = new SourcePin(gateway, source, target, deadline);
+    // The caller may have had its answer from another node, and changed the source since.
+    if (deadline.abandoned().getAsBoolean()) {
+      throw UNAVAILABLE.because("the caller left before the merge began");
+    }
     if (!request.getDryRun()) {
       from.pin(deadline);
     }

@@ -1,8 +1,23 @@
 package org.branchgraph.core.runtime;
 
-/** The time by which a caller wants an answer. */
-public record Deadline(Lane lane, long nanos) {
+import java.util.function.BooleanSupplier;
+
+/**
+ * The time by which a caller wants an answer.
+ *
+ * @param abandoned whether the caller is known to have left before then. Work goes on unless it
+ *     asks.
+ */
+public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned) {
   private static final long LONGEST_PAUSE_MILLIS = 100;
+
+  public Deadline(Lane lane, long nanos) {
+    this(lane, nanos, () -> false);
+  }
+
+  public Deadline abandonedWhen(BooleanSupplier callerHasLeft) {
+    return new Deadline(lane, nanos, callerHasLeft);
+  }
 
   public long millisLeft() {
     return Math.max(0, (nanos - lane.nanos()) / 1_000_000);

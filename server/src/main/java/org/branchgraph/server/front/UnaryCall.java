@@ -39,7 +39,7 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
     this.places = places;
     this.metrics = metrics;
     this.startNanos = lane.nanos();
-    this.deadline = lane.deadline(timeoutMillis());
+    this.deadline = lane.deadline(timeoutMillis()).abandonedWhen(this::isOver);
   }
 
   private static long timeoutMillis() {

@@ -1,6 +1,8 @@
 package org.branchgraph.sim.sync;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.SimCluster.ADMIN_TOKEN;
 
 import com.google.common.collect.Sets;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.AlterBranchRequest;
@@ -18,11 +21,15 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +133,38 @@ class MergeTest {
           assertThat(main.<Long>read(tx -> tx.number("r0", "flow"))).isZero();
           assertThat(merge(site, "main", "wet", Side.NEITHER).getEntities()).isOne();
           assertThat(site.digest("wet")).isEqualTo(site.digest("main"));
+        });
+  }
+
+  @Test
+  void requestThatWasLeftOnACutOffNodeTakesNoLaterChangeAlong() {
+    Site.play(
+        6,
+        site -> {
+          site.branch("main").fork("wet");
+          site.world.sleep(1000);
+          List<String> nodes = site.cluster.nodes().stream().map(SimNode::address).toList();
+          site.world.network().partition(nodes.subList(0, 1), nodes.subList(1, 3));
+          Frontend cutOff = requireNonNull(site.cluster.node(0).door()).frontend();
+          var request =
+              MergeRequest.newBuilder().setSource("wet").setTarget("main").setRequestId(7).build();
+          var method = MergesGrpc.getMergeMethod();
+          var answeredElsewhere = new AtomicBoolean();
+          Deadline patience = cutOff.lane().deadline(120_000).abandonedWhen(answeredElsewhere::get);
+          var left =
+              site.world
+                  .lane()
+                  .on(cutOff.lane(), () -> cutOff.call(method, ADMIN_TOKEN, request, patience));
+          site.world.sleep(3000);
+          SimClient client = site.cluster.client(site.cluster.node(1));
+          assertThat(client.call(method, request).getEntities()).isZero();
+          answeredElsewhere.set(true);
+          client.branch("wet").write(tx -> tx.create("draft", "Reach", Map.of()));
+
+          site.world.network().heal();
+          left.settle();
+
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
         });
   }
 
