@@ -72,6 +72,8 @@ three times as many. But once a cold start had made the queue 2.4 s long, its ol
 a moment before. One turn in six went to such a one and ran its full 100 ms, which kept the queue at that length. A place now
 ends before its owner's deadline, and whatever turns a transaction has are given back when it fails. My first guess had been that
 a turn took too many log rounds. One of them was indeed needless, and is gone: a write waited for a logged commit that had only read the entity.
+A first read also takes its turns before the leader's proof, so that one entry serves for both. In one pair of runs at 90,000
+commits/s, beside uneven other load, that gave a strong p50 of 14.8 ms against 17.0.
 
 **What turns cannot do.** In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong
 transactions read it. Each holds it for a client round trip, a prepare and a decision. At 10 ms a turn
