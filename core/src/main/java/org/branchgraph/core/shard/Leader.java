@@ -20,6 +20,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,12 +180,10 @@ final class Leader {
 
     // In this order, because a decision moves a commit from the one place to the other.
     Fate.Builder fate = Fate.newBuilder().setShard(shard);
-    for (ShardState.Undecided each : state.undecided()) {
-      if (each.prepared().getRequest().getId().equals(id)) {
-        Prepared.Builder brief = each.prepared().toBuilder();
-        brief.getRequestBuilder().clearWrites().clearReads().clearChecks();
-        fate.addPrepared(brief);
-      }
+    for (Prepared each : state.prepares.of(id)) {
+      Prepared.Builder brief = each.toBuilder();
+      brief.getRequestBuilder().clearWrites().clearReads().clearChecks();
+      fate.addPrepared(brief);
     }
     Decision committed = replica.outcomes.submit(refusal).await().get(id);
     requireLeading();
@@ -231,6 +230,10 @@ final class Leader {
     }
     replica.requireHolds(proposed.getFrom());
     replica.requireHolds(proposed.getFrom() - 1);
+    if (state.prepares.below(0) < proposer.now() - LOCK_WAIT_MILLIS * Stamps.MILLISECOND) {
+      // The wait below holds up every commit, and those that it makes late leave more prepares.
+      throw UNAVAILABLE.because("shard " + shard.getId() + " has prepares that are overdue");
+    }
     Promise<Done> ended = new Promise<>();
     splitEnded = ended;
     try {

@@ -27,6 +27,9 @@ final class Recovery {
   /** Unbounded, the calls would make more commits overdue than they settle. */
   private static final int WIDE_CALLS_MAX = 256;
 
+  /** Likewise: thousands of recoveries at once would all run out of time, and all begin again. */
+  private static final int UNDER_WAY_MAX = 256;
+
   private final Lane lane;
   private final Outcomes outcomes;
   private final Set<Attempt> underWay = new HashSet<>();
@@ -43,7 +46,7 @@ final class Recovery {
     Map<Locks.Hold, Integer> waited = new HashMap<>();
     List<Prepared> overdue = new ArrayList<>();
     for (Replica replica : replicas) {
-      for (ShardState.Undecided each : List.copyOf(replica.state.undecided())) {
+      for (Prepares.Undecided each : replica.state.prepares.all()) {
         int periods = periodsWaited.getOrDefault(each.hold(), 0) + 1;
         waited.put(each.hold(), periods);
         if (replica.isLeader() && periods > patience(each.prepared(), replica.shard().getId())) {
@@ -70,7 +73,9 @@ final class Recovery {
     Attempt attempt = Attempt.of(prepared.getRequest());
     int participants = prepared.getRequest().getParticipantsCount();
     int wideCalls = participants > PARTICIPANTS_PER_TURN ? participants : 0;
-    if ((wideCalls > 0 && wideCallsUnderWay >= WIDE_CALLS_MAX) || !underWay.add(attempt)) {
+    if (underWay.size() >= UNDER_WAY_MAX
+        || (wideCalls > 0 && wideCallsUnderWay >= WIDE_CALLS_MAX)
+        || !underWay.add(attempt)) {
       return;
     }
     wideCallsUnderWay += wideCalls;

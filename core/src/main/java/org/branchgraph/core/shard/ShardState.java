@@ -4,7 +4,6 @@ import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +21,10 @@ import org.branchgraph.core.store.Store;
 
 /** What all replicas of a shard agree on, and how a log entry changes it. */
 final class ShardState {
-  /** A transaction that this shard has prepared, and whose decision it has not applied. */
-  record Undecided(Prepared prepared, Locks.Hold hold) {}
+  final Prepares prepares;
 
   private final Store store;
   private final MetaKeys keys;
-  private final Locks locks;
-  private final Map<Attempt, Undecided> undecided = new LinkedHashMap<>();
   private final Map<CommitId, Integer> refusals = new LinkedHashMap<>();
   private final Int2ObjectMap<LayerState> layers = new Int2ObjectOpenHashMap<>();
   private Progress progress = Progress.getDefaultInstance();
@@ -41,7 +37,7 @@ final class ShardState {
   ShardState(Store store, MetaKeys keys, Locks locks) {
     this.store = store;
     this.keys = keys;
-    this.locks = locks;
+    prepares = new Prepares(locks);
   }
 
   static void found(Batch batch, Progress.Builder start) {
@@ -62,7 +58,7 @@ final class ShardState {
     byte[] stored = store.get(Column.META, keys.progress());
     if (stored != null) {
       progress = Protos.parse(Progress.parser(), stored);
-      each(MetaKeys.PREPARED, Prepared.parser(), this::hold);
+      each(MetaKeys.PREPARED, Prepared.parser(), prepares::add);
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
       each(MetaKeys.LAYER, LayerState.parser(), row -> layers.put(row.getLayer(), row));
     }
@@ -71,18 +67,13 @@ final class ShardState {
   /** Leaves a state that holds no position, and so serves nothing. */
   void forget() {
     progress = Progress.getDefaultInstance();
-    undecided.values().forEach(each -> locks.release(each.hold()));
-    undecided.clear();
+    prepares.clear();
     refusals.clear();
     layers.clear();
   }
 
   Progress progress() {
     return progress;
-  }
-
-  Collection<Undecided> undecided() {
-    return undecided.values();
   }
 
   /** The last attempt of the commit that is refused, or 0. */
@@ -97,12 +88,7 @@ final class ShardState {
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   long safe(int layer) {
     long safe = Math.min(progress.getClosed(), readableUntil(layer));
-    for (Undecided each : undecided.values()) {
-      if (layer == 0 || each.prepared().getRequest().getLayer() == layer) {
-        safe = Math.min(safe, each.prepared().getStamp() - 1);
-      }
-    }
-    return safe;
+    return Math.min(safe, prepares.below(layer));
   }
 
   private long readableUntil(int layer) {
@@ -121,12 +107,6 @@ final class ShardState {
     entry.getCommandsList().forEach(application::run);
     application.finish();
     return application.children;
-  }
-
-  private void hold(Prepared prepared) {
-    CommitRequest request = prepared.getRequest();
-    Locks.Hold hold = locks.take(request, Footprint.of(request), prepared.getStamp());
-    undecided.put(Attempt.of(request), new Undecided(prepared, hold));
   }
 
   private <M> void each(char kind, Parser<M> parser, Consumer<M> consumer) {
@@ -192,21 +172,20 @@ final class ShardState {
     }
 
     private void prepare(Prepared prepared) {
-      hold(prepared);
+      prepares.add(prepared);
       Attempt attempt = Attempt.of(prepared.getRequest());
       batch.put(Column.META, keys.prepared(attempt), prepared.toByteArray());
     }
 
     private void decide(Decision decision) {
       Attempt attempt = new Attempt(decision.getId(), decision.getAttempt());
-      Undecided decided = undecided.remove(attempt);
+      Prepared decided = prepares.remove(attempt);
       if (decided == null) {
         return;
       }
-      locks.release(decided.hold());
       batch.delete(Column.META, keys.prepared(attempt));
       if (decision.getStamp() != 0) {
-        CommitRequest request = decided.prepared().getRequest();
+        CommitRequest request = decided.getRequest();
         commit(request.getLayer(), attempt, decision.getStamp(), request.getWritesList());
       }
     }
