@@ -28,6 +28,9 @@ final class LayerScan {
   /** So many records are looked up one by one, however short the page. */
   private static final int FEW_REWOUND = 16;
 
+  /** Looking one up opens a cursor, which costs about as much as this many steps of a scan. */
+  private static final int STEPS_PER_LOOK_UP = 32;
+
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
   private static final int VERSION_OVERHEAD_BYTES = 200;
@@ -142,7 +145,7 @@ final class LayerScan {
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
       newer += record.stamp() > stamp ? 1 : 0;
     }
-    return newer <= Math.max(FEW_REWOUND, page.getCount() / Skips.STEPS_PER_SEEK);
+    return newer <= Math.max(FEW_REWOUND, page.getCount() / STEPS_PER_LOOK_UP);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** An entity with many links must not get dearer to read just when its shard is in trouble. */
 class LongEntityTest {
-  private static final int LINKS = 600;
+  private static final int LINKS = 1000;
   private static final int READS = 10;
   private static final int LEADER = 0;
   private static final int FOLLOWER = 2;
