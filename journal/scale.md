@@ -128,9 +128,79 @@ the hottest branch at about a third of its full rate, and is the main thing that
 Commits per core-second did not fall with size: 354 on 15 nodes, and 478 on 300. `main-only.json` gained 3.3 times
 from 6 to 24 nodes without skew and 1.1 times with it, because its clients all end up in the queue of one entity.
 
+## Third round: the overload that outlasted the partition
+
+The hottest of 900 branches had taken about 6% of the load, so one fork at 2,800 commits a second stands in for it:
+twelve nodes with one data lane each, on six machines of 3 cores. After some minutes, two machines with the majority
+of the hottest entity's shard were cut off for 30 s. That costs 3 core-hours a run, where 300 nodes cost 100 or more.
+A profiler attached itself to any lane above 75%. Three things turned out to be mixed.
+
+### Scans of a long entity
+
+On one machine, with two of three replicas paused, the third spent 80% of its lane scanning the hot entity's links
+in the store. It recovered afterwards. On separate machines the leader did the same: it rewinds a late read from its
+rows only if at most 16 records are newer, so a busy entity's reads became scans by being late, and stayed late.
+
+| Option | Verdict |
+| --- | --- |
+| A follower refuses long reads | Weak reads must go on without a majority, which is when they reach it |
+| Followers keep all rows, as leaders do | Memory and a copy for each write, for reads that seldom come |
+| **A follower keeps rows for entities that it found long** (fa80e3e) | Costs nothing until then |
+| **The bound on rewinding grows with the page** | First a tenth of it, taking a look-up for ten steps. A profile then had 60% in look-ups, so it is a 32nd; that was not timed alone |
+
+### Overdue prepares
+
+I took the scans for the whole cause, having read only the first run's profiles. Then a build without any fault
+collapsed just after two splits and two moves, and its profile was different: 80 to 90% in `Leader.refuse`. Each
+shard of the branch held 10,000 to 15,000 undecided prepares, the oldest for 150 s. The later profiles of 95233ca
+showed the same, also after the load had ended, as on 300 nodes. So that run's cause was probably this one.
+
+A new link is a commit on two shards, and such commits do not conflict, so nothing limits how many can be left
+prepared. From there:
+
+- Each refusal walked all of them, as did each read and each look for the leader.
+- All were recovered at once. The first round had bounded that for wide commits only. No recovery ended within its
+  2 s, so all began again.
+- A pending split waited 2 s for them, again and again, and held up every commit meanwhile. Those left more.
+
+Prepares are now indexed, a lane recovers 256 at a time, and a split gives up at once if one is overdue (7a6c9c2).
+Dropping requests whose caller has left (ae86247), the second round's guess, was in the build that collapsed. I did
+not find out why that collapse began while its lanes were still under 30%.
+
+### Bytes
+
+My first runs had one generator and added links twice as fast, to save time. All builds fell over without a fault,
+some with lanes at 30%. The hot entity's machine was sending 65 to 105 MB a second, and a generator received at
+most about 130: 200 reads a second of 7,000 to 10,000 links. Those runs said little, and cost 21 core-hours.
+
+### Before and after
+
+Three generators and the night's own mix. One run each, on other machines; the first three ran side by side.
+
+| Build | Before the partition | After the heal |
+| --- | --- | --- |
+| 95233ca | Full rate | Lanes at 70 to 96%, and shards over 5 s behind. Still so 35 s after the load, when I stopped waiting for the result |
+| ced76bd, with the dropped requests | The collapse above | The same, and no result either |
+| That with the followers' rows | Weak p99 26 ms | About 170 refusals in the first 25 s, and none after. Weak p99 83 ms and strong 412 from 40 s on |
+| And with the fix for prepares | Weak p99 37 ms, with spells of seconds | 780 refusals a second and a p99 of 8 s to the end, but lag under 0.1 s, and healthy when the load ended |
+
+The last row is a miss. It still had the bound of a tenth, and lacked the faster copying of pages (074c1c5).
+Its hot machine was at its limit before the fault, and afterwards one lane's time went to
+rewinding reads that were seconds late. Remembering which records of a row are new would spare most of those
+look-ups, and leaving the source's id out of each link would save bytes. Neither is built.
+
+On 180 nodes (d895508) I cut off the majority of three shards of the hottest branch. No operation was refused after
+the heal, the p99 was within 50 ms again 12 s later, and no lane passed 48%. One machine sent up to 132 MB
+a second. No earlier build ran on those machines, and the partition came sooner and took fewer shards than on 300.
+
+The busiest node used 2.3 times the median's processor. It was the catalog's preferred leader, with its lanes at 11%;
+the balancer weighs only shards. The next two were at 2.1, so I left it.
+
 ## Cost
 
 | Round | Core-hours |
 | --- | --- |
 | First | 912, of which 740 for the 1,000 nodes: 1,784 cores for about 25 minutes |
 | Second | 352 |
+| Third | 87, of which 52 for the 180 nodes |
+| All | 1,351 |
