@@ -2,7 +2,6 @@ package org.branchgraph.raft;
 
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.function.Predicate;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.raft.Envelope.Kind;
+import org.branchgraph.raft.format.Introduction;
 import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
 
@@ -159,7 +159,8 @@ final class Post {
       switch (envelope.kind()) {
         case REPLY -> finish(envelope, frame);
         case FORSAKEN -> member.vouching().forsaken();
-        case GREETING -> tell(member, request.route(), Kind.NEWS, Empty.getDefaultInstance());
+        case GREETING -> tell(member, request.route(), Kind.NEWS, member.vouching().introduction());
+        case NEWS -> member.vouching().meet(Envelope.body(Introduction.parser(), frame));
         default -> member.inbound().handle(request, frame);
       }
     }

@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import java.util.List;
 import java.util.Map;
@@ -7,8 +8,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.raft.Envelope.Kind;
+import org.branchgraph.raft.format.Introduction;
 import org.branchgraph.transport.Traffic;
 
 /**
@@ -27,6 +30,7 @@ final class Vouching {
   private final Map<Member, Long> lastHeardNanos = new ConcurrentHashMap<>();
   private final Map<Member, Long> checked = new ConcurrentHashMap<>();
   private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
+  private final Set<Member> introduced = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> vouched = new CompletableFuture<>();
   private long newsNanos = openedNanos;
 
@@ -111,7 +115,26 @@ final class Vouching {
   /** Asks those who have not answered yet. */
   void greet() {
     send(Kind.GREETING, member.others().stream().filter(other -> !hasAnswered(other)).toList());
+    if (hasWaitedForWitnesses() && !member.members().contains(member.self())) {
+      // Only the leader writes to a joiner, and those whom its snapshot names may all have left.
+      send(
+          Kind.GREETING,
+          Stream.concat(lastHeardNanos.keySet().stream(), introduced.stream()).distinct().toList());
+    }
     decide();
+  }
+
+  Introduction introduction() {
+    List<String> names = PeerIds.names(Lists.transform(member.others(), PeerIds::of));
+    return Introduction.newBuilder().addAllPeers(names).build();
+  }
+
+  void meet(Introduction introduction) {
+    if (!vouched.isDone()) {
+      PeerIds.members(PeerIds.parse(introduction.getPeersList())).stream()
+          .filter(other -> !other.equals(member.self()))
+          .forEach(introduced::add);
+    }
   }
 
   /** Followers exchange nothing else, and any of them may be the only witness in reach. */

@@ -71,6 +71,31 @@ class SnapshotTest extends ClusterFixture {
   }
 
   @Test
+  void aJoinerThatRestartsGoesOnThoughItsSnapshotNamesOnlyFormerMembers() throws IOException {
+    found(3);
+    for (TestNode founder : List.copyOf(nodes)) {
+      TestNode heir = newNode(Checkpoints.Policy.DEFAULT);
+      start(heir);
+      change(log -> log.add(heir.member(1)));
+      change(log -> log.remove(founder.member(1)));
+      founder.stop();
+    }
+    // With fewer, the library would count the joiner as caught up from the start.
+    write(3000, 8);
+    TestNode joiner = newNode(Checkpoints.Policy.DEFAULT);
+    Journal first = start(joiner);
+    joiner.store.afterWrite = joiner::silence;
+    TestNode leader = leader();
+    leader.lane.call(() -> journal(leader).log.add(joiner.member(1)));
+    await("the snapshot", () -> first.restores > 0);
+    joiner.stop();
+
+    start(joiner);
+    change(log -> log.add(joiner.member(1)));
+    assertConverges(nodes.subList(3, 7));
+  }
+
+  @Test
   void aSnapshotWaitsWhileAnotherReplicaHoldsItsKeys() throws IOException {
     found(1);
     write(10, 100);
