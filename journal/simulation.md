@@ -97,6 +97,9 @@ ones to tests that were added since 59d8d78 and then changed. It agrees with the
 | `LargeMergeTest` (094be4b) | Its watcher rolls back instead of committing | Stricter: a read whose commit would have failed is now judged too. |
 | `ContentionTest` (de1bc93), `FileCommandsTest` (6c819df), `LargeMergeTest` (fd0e8f3) | Steps moved into helpers | The same work and bounds. |
 | `SimCluster` (ebde8e7) | Every other seed has a tiny cache | Sound: no check changed, and both sizes are played. |
+| `LocalClusterTest`, `SmallHeapTest`, `SyncCommandsTest`, `BenchTest`, `SimTransaction`, `LongEntityTest` | Other threads, moved helpers, a larger entity | No assertion changed. |
+
+It changed one itself: `torture` takes a fork's `OutcomeUnknown` for the refusal that it used to arrive as. Another model read that, and found it as strict.
 
 ## Planted bugs
 
