@@ -45,7 +45,7 @@ minutes on 1,000 nodes. What matters is only whether the import's own entities a
 
 It began at 84,000 records a second into `main` and 36,000 into a fork. The figures below are CPU seconds
 for 1,000,000 entities and 2,000,000 links, from single profiled runs on a busy host;
-[the manual](../docs/import.md#speed) has the timings.
+[the manual](../docs/performance.md#long-jobs) has the timings.
 
 | Found | Change | Effect |
 | --- | --- | --- |

@@ -68,6 +68,9 @@ An earlier trial had found 8 ms worse than 4. It was at a quarter of the rate, w
 saturation the tail is queueing for cores, so a longer beat shortens it. The price of the rule is that the nodes use
 about 8 cores at any load from 30,000 commits/s up: spare processor time is spent on latency.
 
+Going to 8 ms sooner, from 24 commands instead of 48, was tried on 8 cores at 60,000 commits/s. In three pairs of runs
+beside other load it saved 3 to 7% of the CPU, and the strong p99 was 116, 94 and 92 ms against 69, 127 and 69. Not kept.
+
 ## An overload that fed itself
 
 Several runs fell to 75,000 commits/s on 11 cores, with 17% of strong attempts retried. A quarter of the lanes' time
