@@ -1,9 +1,9 @@
 # Making the night fast
 
 **Problem.** PostgreSQL runs the mix at 15,500 commits/s and 1,630 per core-second. The night should
-reach four times that within its p99 limits. It does not: see "Where it stands".
+reach four times that within its p99 limits. It reaches 2.5 to 3.2 times: see [what limits each miss](#what-limits-each-miss).
 
-Every figure here is from one run, with 3 nodes on 12 virtual cores. They ran on
+The sections before that one are about the first round. Every figure in them is from one run, with 3 nodes on 12 virtual cores. They ran on
 shared AMD EPYC machines, mostly two at a time, and like runs differed by 10% in CPU and by a factor of
 two in p99. PostgreSQL's figures are from another machine, so no ratio here is exact. Profiles are from
 an overloaded machine, and good only for shares. Latencies are p99 in ms of weak edit / weak read / strong.
@@ -59,7 +59,7 @@ queueing for cores and lanes. G1 stays, with huge pages, early promotion and up 
 | Compacting at 8 level-0 files instead of 4 | Reasoned, not measured alone. Compaction was still 14% while one ran | Yes |
 | Busy lanes nap for 0.4 ms instead of being woken, and sessions batch sooner | 3,570 per core-second against 3,130, but both runs were overloaded on a disturbed host. It would slow blocking clients | No; worth another try |
 
-## Where it stands
+## After the first round
 
 All the kept changes together, beside the commit before them, at 26,000 commits/s:
 
@@ -81,11 +81,43 @@ The search also spoiled its own result. It deleted each attempt's 3,000 forks, a
 freeing them then rewrote the store during the next attempt. With a pause between attempts, the default night on the
 Xeon machine ended at 12,320 commits/s instead of 7,830 (one run each, with different work on the other cores).
 
-## What limits it
+## What limited it then
 
 - **Strong p99 binds first.** A strong transaction takes two log rounds, and from about 25,000 commits/s
   over 1% are retried, so the p99 is that of a retry.
 - **A lone commit takes 2.5 ms**, and with 16 clients costs 1.3 ms of CPU. It passes through about a dozen
-  threads, and waking one is dear on a virtual machine. Running Raft on the lanes would remove most of them.
+  threads, and waking one is dear on a virtual machine. Running Raft on the lanes would remove most of them, but the library does not allow it.
 - **Reads grow dearer** as hot entities gain links: 36 links a read over a run at 45,000 commits/s, whose
   p99 held at 50 / 38 / 107 for 10 s and then collapsed.
+
+## What limits each miss
+
+The second round is in [lanes-and-pages.md](lanes-and-pages.md), [store.md](store.md), [entry-cost.md](entry-cost.md) and
+[contention.md](contention.md). It left this profile of the night at 100,000 commits/s, on 9.1 of 12 cores of the faster machine.
+
+| Share of the nodes' CPU | Where |
+| --- | --- |
+| 48% | Lanes: sessions 29, applying 7, reads for other lanes 4, replies 2 |
+| 18% | The Raft library's three threads a group, with the log's writes and syncs (11), and the peers' sockets (7) |
+| 15% | RocksDB's inserts 6, flushes 3 and compaction 7 |
+| 8% | gRPC's threads |
+| 6% | Workers: collection and pruning |
+| 5% | The JIT compiler and G1 |
+
+No method on the lanes has more than 1.5%. Allocation is as flat: about 18 KB for each operation, with no site above 7%.
+
+| Work | Aim | Reached | What limits it |
+| --- | --- | --- | --- |
+| The night | 4x | 2.5 to 3.2x | The tail, with a quarter of the cores idle. A strong transaction takes two log rounds, and so meets G1's pauses (10 to 20 ms every 2 s on each node) twice. The hottest fork's lane does 1.7 times the typical one's work, a fifth of it on long lists of links, and saturates first. A contended host takes a third to a half off the rate, since any stall of any of three nodes is in the p99 |
+| 16 clients | 1x | 0.8x | An edit takes 1.7 ms against 1.5, a read 0.36 against 0.24, and a strong transaction twice PostgreSQL's one call. Nearly every commit has a log entry to itself, and the library's threads take 27% of the CPU ([entry-cost.md](entry-cost.md)) |
+| 128 clients | 2x | 1.6 to 1.8x | The same: nine cores go to entries of a few commands each. A longer beat makes waiting clients wait |
+| `main-only.json` | 2x | 0.1x | Its hottest entity gets 7% of all work. At twice PostgreSQL's rate it would gain about 250 links a second and be read whole 2,600 times a second: after a minute, 2 GB a second from one entity. Its strong transactions also take turns ([contention.md](contention.md)). With `entity_zipf` 0.8, `main` makes 30,000 to 37,000 commits/s ([layer-placement.md](layer-placement.md)) |
+| Sync, import | 300,000/s | 91,000 to 413,000 | Reading back and seeks in the parent ([sync.md](sync.md)); two records a link on three replicas, and a cold JIT ([import.md](import.md)) |
+| Thirty minutes | Flat | The p99 rises 2.5 times | The forks' rows outgrow a sixth of the heap. From minutes 5 to 10 to minutes 20 to 25, seeks grew from 4.7% to 11.5% of the CPU, nearly all to load a dropped row, and compaction from 8% to 13% |
+
+Lower priorities for compaction and the compiler (`SCHED_IDLE`, and nice 19) were tried once each at 110,000 commits/s. Both
+collapsed like the run without them, when the hottest lane filled after a minute.
+
+What I would try next: move the other forks off a lane that has a hot one; prove the lead by a heartbeat instead of a log entry,
+which takes a sync and a beat off each strong transaction; keep rows outside the heap, where they would cost no pauses and could
+share the store's memory; and leave the known end out of each link on the wire.
