@@ -1,4 +1,5 @@
 import signal
+import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -8,7 +9,7 @@ import pytest
 from cluster import Cluster, eventually
 from reading import props
 
-from branchgraph import Branch, OutcomeUnknown, Unavailable
+from branchgraph import Branch, OutcomeUnknown, Unavailable, connect
 
 
 @contextmanager
@@ -94,4 +95,14 @@ def test_a_fork_has_an_unknown_outcome_if_it_was_sent_and_not_answered(
         with pytest.raises(OutcomeUnknown):
             alone.fork(f"{branch.name}-unanswered")
         with pytest.raises(Unavailable):
+            alone.tags()
+        with pytest.raises(Unavailable):
             cluster.connect(node=0, timeout=1).delete_branch(branch.name)
+
+
+def test_a_change_is_unavailable_if_the_connection_is_refused() -> None:
+    with socket.socket() as not_listening:
+        not_listening.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{not_listening.getsockname()[1]}"
+        with connect(nodes=[address], token="t", timeout=1) as db, pytest.raises(Unavailable):
+            db.delete_branch("wet")

@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable
 from time import monotonic
 
+from google.protobuf import descriptor_pool
+from google.protobuf.descriptor_pb2 import MethodOptions
 from google.protobuf.message import Message
 
 from branchgraph._config import Config
@@ -19,17 +21,6 @@ _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
 _RESERVE = 0.15
 _CLOSED = "the database was closed; connect again"
-_CHANGES = {
-    "Branches/Fork",
-    "Branches/DeleteBranch",
-    "Branches/UndeleteBranch",
-    "Branches/AlterBranch",
-    "Branches/CreateTag",
-    "Branches/DeleteTag",
-    "Merges/Merge",
-    "Tokens/CreateToken",
-    "Tokens/RevokeToken",
-}
 
 # Its own generator: the client neither follows nor disturbs a user's random.seed().
 _random = random.Random()
@@ -38,6 +29,17 @@ _random = random.Random()
 def backoff(earlier_waits: int) -> None:
     """Sleeps for a random time that doubles with each earlier wait, up to 128 ms."""
     time.sleep(_random.uniform(0, 0.001 * 2 ** min(earlier_waits, 7)))
+
+
+def _is_idempotent(method: str) -> bool:
+    """What the API declares of a call such as "Branches/Fork". It promises nothing of others."""
+    service, _, name = method.partition("/")
+    try:
+        declared = descriptor_pool.Default().FindServiceByName(f"branchgraph.v1.{service}")
+        options = declared.methods_by_name[name].GetOptions()
+    except KeyError:
+        return False
+    return bool(options.idempotency_level != MethodOptions.IDEMPOTENCY_UNKNOWN)
 
 
 class Node:
@@ -150,7 +152,7 @@ class Nodes:
                 unanswered |= sent and isinstance(error, NodeLost)
                 if attempts.failed(node):
                     continue
-                if unanswered and method in _CHANGES:
+                if unanswered and not _is_idempotent(method):
                     message = f"the change may have been made; look first. Cause: {error}"
                     raise OutcomeUnknown(message) from None
                 raise

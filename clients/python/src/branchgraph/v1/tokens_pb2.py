@@ -13,7 +13,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1b\x62ranchgraph/v1/tokens.proto\x12\x0e\x62ranchgraph.v1\"_\n\x12\x43reateTokenRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\'\n\x04role\x18\x02 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x12\n\nrequest_id\x18\x03 \x01(\x06\"\x8c\x01\n\tTokenInfo\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\'\n\x04role\x18\x03 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x1b\n\x13\x63reated_unix_millis\x18\x04 \x01(\x03\x12\x0f\n\x07revoked\x18\x05 \x01(\x08\x12\x0e\n\x06secret\x18\x06 \x01(\t\"\x13\n\x11ListTokensRequest\"6\n\tTokenList\x12)\n\x06tokens\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.TokenInfo\" \n\x12RevokeTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t*;\n\tTokenRole\x12\n\n\x06READER\x10\x00\x12\n\n\x06WRITER\x10\x01\x12\t\n\x05\x41\x44MIN\x10\x02\x12\x0b\n\x07PARTNER\x10\x03\x32\xf0\x01\n\x06Tokens\x12L\n\x0b\x43reateToken\x12\".branchgraph.v1.CreateTokenRequest\x1a\x19.branchgraph.v1.TokenInfo\x12J\n\nListTokens\x12!.branchgraph.v1.ListTokensRequest\x1a\x19.branchgraph.v1.TokenList\x12L\n\x0bRevokeToken\x12\".branchgraph.v1.RevokeTokenRequest\x1a\x19.branchgraph.v1.TokenInfoB$\n\x13org.branchgraph.apiB\x0bTokensProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1b\x62ranchgraph/v1/tokens.proto\x12\x0e\x62ranchgraph.v1\"_\n\x12\x43reateTokenRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\'\n\x04role\x18\x02 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x12\n\nrequest_id\x18\x03 \x01(\x06\"\x8c\x01\n\tTokenInfo\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\'\n\x04role\x18\x03 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x1b\n\x13\x63reated_unix_millis\x18\x04 \x01(\x03\x12\x0f\n\x07revoked\x18\x05 \x01(\x08\x12\x0e\n\x06secret\x18\x06 \x01(\t\"\x13\n\x11ListTokensRequest\"6\n\tTokenList\x12)\n\x06tokens\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.TokenInfo\" \n\x12RevokeTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t*;\n\tTokenRole\x12\n\n\x06READER\x10\x00\x12\n\n\x06WRITER\x10\x01\x12\t\n\x05\x41\x44MIN\x10\x02\x12\x0b\n\x07PARTNER\x10\x03\x32\xf5\x01\n\x06Tokens\x12L\n\x0b\x43reateToken\x12\".branchgraph.v1.CreateTokenRequest\x1a\x19.branchgraph.v1.TokenInfo\x12O\n\nListTokens\x12!.branchgraph.v1.ListTokensRequest\x1a\x19.branchgraph.v1.TokenList\"\x03\x90\x02\x01\x12L\n\x0bRevokeToken\x12\".branchgraph.v1.RevokeTokenRequest\x1a\x19.branchgraph.v1.TokenInfoB$\n\x13org.branchgraph.apiB\x0bTokensProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.tokens_pb2', globals())
@@ -21,6 +21,8 @@ if _descriptor._USE_C_DESCRIPTORS == False:
 
   DESCRIPTOR._options = None
   DESCRIPTOR._serialized_options = b'\n\023org.branchgraph.apiB\013TokensProtoP\001'
+  _TOKENS.methods_by_name['ListTokens']._options = None
+  _TOKENS.methods_by_name['ListTokens']._serialized_options = b'\220\002\001'
   _TOKENROLE._serialized_start=398
   _TOKENROLE._serialized_end=457
   _CREATETOKENREQUEST._serialized_start=47
@@ -34,5 +36,5 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _REVOKETOKENREQUEST._serialized_start=364
   _REVOKETOKENREQUEST._serialized_end=396
   _TOKENS._serialized_start=460
-  _TOKENS._serialized_end=700
+  _TOKENS._serialized_end=705
 # @@protoc_insertion_point(module_scope)

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,17 +40,6 @@ import org.branchgraph.pump.Workers;
 public final class Database implements AutoCloseable {
   private static final int INSPECTOR_THREADS = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final Set<String> CHANGES =
-      Set.of(
-          "Fork",
-          "DeleteBranch",
-          "UndeleteBranch",
-          "AlterBranch",
-          "CreateTag",
-          "DeleteTag",
-          "Merge",
-          "CreateToken",
-          "RevokeToken");
 
   private final Config config;
   private final long timeoutNanos;
@@ -159,7 +147,8 @@ public final class Database implements AutoCloseable {
    * Makes any unary call of the API. While the timeout lasts, it is sent again to another node if
    * one is lost or unavailable, so it must be safe to repeat.
    *
-   * @throws OutcomeUnknownException if a change was not answered, and so may have been made
+   * @throws OutcomeUnknownException if a call that the API does not declare idempotent was sent and
+   *     not answered, and so may have taken effect
    */
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
     return call(method, request, config.timeout());
@@ -171,12 +160,17 @@ public final class Database implements AutoCloseable {
     boolean unanswered = false;
     while (true) {
       Node node = attempts.next("");
+      boolean changeSent = false;
       try {
+        if (!method.isIdempotent()) {
+          node.awaitGreeting(attempts.deadline(), attempts.mayMove());
+          changeSent = true;
+        }
         return node.call(method, request, attempts.deadline(), attempts.mayMove());
       } catch (UnavailableException e) {
-        unanswered |= e instanceof NodeLostException;
+        unanswered |= changeSent && e instanceof NodeLostException;
         if (!attempts.failed(node) || Thread.currentThread().isInterrupted()) {
-          throw unanswered && CHANGES.contains(method.getBareMethodName())
+          throw unanswered
               ? new OutcomeUnknownException(
                   "the change may have been made; look first. Cause: " + e.getMessage(), null)
               : e;

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Node {
   private static final int MESSAGE_BYTES_MAX = 128 << 20;
   private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
+  private static final long WATCH_GAP = MILLISECONDS.toNanos(100);
   private static final long SHUN_TIME = SECONDS.toNanos(5);
 
   private final Nodes nodes;
@@ -139,6 +140,12 @@ final class Node {
     return watchers.get() > 0;
   }
 
+  /** Throws unless the node answers. gRPC does not say whether a call that failed was ever sent. */
+  void awaitGreeting(long deadline, boolean movable) {
+    Session watch = session();
+    await(watch.greeting(), watch, deadline, movable);
+  }
+
   /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
   <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline, boolean movable) {
     Session watch = session();
@@ -147,28 +154,40 @@ final class Node {
             channel(), MetadataUtils.newAttachHeadersInterceptor(headers()));
     var options = CallOptions.DEFAULT.withDeadlineAfter(deadline - System.nanoTime(), NANOSECONDS);
     Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
+    try {
+      return await(reply, watch, deadline, movable);
+    } finally {
+      reply.cancel(false);
+    }
+  }
+
+  private <R> R await(Future<R> reply, Session watch, long deadline, boolean movable) {
     watchers.incrementAndGet();
     try {
-      return awaitWatching(reply, watch, movable);
+      return awaitWatching(reply, watch, deadline, movable);
     } catch (ExecutionException e) {
-      throw BranchgraphException.of(
-          address, Status.fromThrowable(e), Status.trailersFromThrowable(e));
+      throw e.getCause() instanceof BranchgraphException ended
+          ? ended
+          : BranchgraphException.of(
+              address, Status.fromThrowable(e), Status.trailersFromThrowable(e));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new NodeLostException(address, "the thread was interrupted");
     } finally {
       watchers.decrementAndGet();
-      reply.cancel(false);
     }
   }
 
-  private <R> R awaitWatching(Future<R> reply, Session watch, boolean movable)
+  private <R> R awaitWatching(Future<R> reply, Session watch, long deadline, boolean movable)
       throws ExecutionException, InterruptedException {
     long began = System.nanoTime();
     while (true) {
       try {
-        return reply.get(100, MILLISECONDS);
+        return reply.get(Math.min(WATCH_GAP, deadline - System.nanoTime()), NANOSECONDS);
       } catch (TimeoutException e) {
+        if (deadline - System.nanoTime() <= 0) {
+          throw new NodeLostException(address, "the time ran out");
+        }
         if (movable && watch.isSilent() && hasAlternative()) {
           throw new NodeLostException(address, "it fell silent");
         }

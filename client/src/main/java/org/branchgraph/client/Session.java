@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -51,6 +52,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private final Backlog backlog = new Backlog(System.nanoTime());
   private final AtomicInteger calls = new AtomicInteger();
   private final Map<Long, Call> awaited = new HashMap<>();
+  private final CompletableFuture<Boolean> greeting = new CompletableFuture<>();
 
   private volatile @Nullable BranchgraphException end;
   private volatile boolean greeted;
@@ -80,6 +82,11 @@ final class Session extends ClientCall.Listener<Answers> {
 
   boolean isGreeted() {
     return greeted;
+  }
+
+  /** Fails if the session ends first. */
+  Future<?> greeting() {
+    return greeting;
   }
 
   boolean isClosed() {
@@ -214,6 +221,7 @@ final class Session extends ClientCall.Listener<Answers> {
     cutOff = answers.cutOff;
     if (!greeted) {
       greeted = true;
+      greeting.complete(true);
       flush();
     }
     long shortestWait = Long.MAX_VALUE;
@@ -292,6 +300,9 @@ final class Session extends ClientCall.Listener<Answers> {
 
   private void failUnsent() {
     BranchgraphException cause = end;
+    if (cause != null) {
+      greeting.completeExceptionally(cause);
+    }
     for (Call call; cause != null && (call = outbox.poll()) != null; ) {
       calls.decrementAndGet();
       call.failed(cause);

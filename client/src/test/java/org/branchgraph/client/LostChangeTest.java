@@ -3,12 +3,13 @@ package org.branchgraph.client;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
-import io.grpc.Server;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,21 +24,23 @@ import org.junit.jupiter.api.Test;
 /** A node that loses its first answer, and refuses all later calls. */
 class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   private final AtomicInteger calls = new AtomicInteger();
-  private Server node;
+  private ScriptedNode node;
   private Database db;
 
   @BeforeEach
   void start() throws IOException {
-    var address = new InetSocketAddress("127.0.0.1", 0);
-    node = NettyServerBuilder.forAddress(address).addService(this).build().start();
-    Config config = Config.of(List.of("127.0.0.1:" + node.getPort()), "t");
-    db = Database.connect(config.withTimeout(Duration.ofSeconds(3)));
+    node = new ScriptedNode(this);
+    db = connect(node.address());
+  }
+
+  private static Database connect(String address) {
+    return Database.connect(Config.of(List.of(address), "t").withTimeout(Duration.ofSeconds(3)));
   }
 
   @AfterEach
   void stop() {
     db.close();
-    node.shutdownNow();
+    node.close();
   }
 
   @Test
@@ -49,6 +52,28 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   @Test
   void aLookUpThatWasNotAnsweredIsUnavailable() {
     assertThatThrownBy(() -> db.branch("wet")).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void aChangeIsUnavailableIfTheConnectionIsRefused() throws IOException {
+    try (Socket notListening = new Socket()) {
+      notListening.bind(new InetSocketAddress("127.0.0.1", 0));
+      assertChangeIsUnavailableAt(notListening.getLocalPort());
+    }
+  }
+
+  @Test
+  void aChangeIsUnavailableIfTheNodeNeverSpeaks() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getByName("127.0.0.1"))) {
+      assertChangeIsUnavailableAt(frozen.getLocalPort());
+    }
+  }
+
+  private static void assertChangeIsUnavailableAt(int port) {
+    try (Database unreached = connect("127.0.0.1:" + port)) {
+      assertThatThrownBy(() -> unreached.deleteBranch("wet"))
+          .isInstanceOf(UnavailableException.class);
+    }
   }
 
   @Override

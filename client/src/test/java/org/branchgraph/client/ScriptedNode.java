@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import io.grpc.BindableService;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -14,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Problem;
@@ -38,11 +40,12 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   private volatile boolean frozen;
   private final Server server;
 
-  ScriptedNode() throws IOException {
+  ScriptedNode(BindableService... others) throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
             .maxInboundMessageSize(32 << 20)
             .addService(ServerInterceptors.intercept(this, new LaneRecorder()))
+            .addServices(Stream.of(others).map(BindableService::bindService).toList())
             .build()
             .start();
   }
