@@ -42,6 +42,21 @@ of them, and make a merge of one prop depend on every shard.
 A request has an id, and its result is stored in the target by the merge's own commit. A receipt in the catalog
 could be lost between the commit and its writing.
 
+## Merges that cross
+
+Two merges in opposite directions could each take their snapshot before the other's commit. Each branch then held
+a snapshot of the other, neither of which held both sides' changes, and the next merge took the newer as its base.
+This was first taken for a source of false conflicts, and documented. A test that put values back afterwards failed on
+24 of 24 seeds, in about half of them silently: a value that is put back equals the wrong base, so the change was dropped, or undone.
+
+| Design | Verdict |
+| --- | --- |
+| Merge the two bases into a virtual one, as Git does | It needs their own base, which has been released, and is virtual itself if merges cross every night. |
+| Call it a conflict wherever the bases differ | Loses nothing, but keeps the false conflicts. |
+| Take turns | Chosen. A merge already records its pin, and that it is undecided, in the catalog. It now pins only if every pin of the opposite direction was decided before its own snapshot. |
+
+The cost is one more read of the catalog, and a wait of up to some minutes behind an opposite merge whose node has died.
+
 ## What is left
 
 Commits on the target wait while the records are copied, about 5 s for 3 million changes. Blind writes could pass,

@@ -23,8 +23,8 @@ The first showed in the run that begins on the release's folders, so the first g
 second a stale cache after a handover. What settled it was that two merges had changed 37 and 44 entities, where
 the others changed 35.
 
-One thing is left, and [documented](../docs/compare-and-merge.md#merge): two branches that are merged into each other at
-the same moment have two bases, and the next merge takes one.
+One thing was left at first: two branches that were merged into each other at the same moment had two bases. It could
+drop changes too, and such merges now [take turns](merge.md#merges-that-cross).
 
 ## Method
 

@@ -89,7 +89,7 @@ public final class MergeApi {
     }
   }
 
-  /** Empty if the merge is large. It has then been begun, unless the target has one under way. */
+  /** Empty if the merge is large and has been begun, or if it has to wait for another. */
   private Optional<MergeResult> begin(
       MergeRequest request, Branch source, Branch target, Deadline deadline) {
     SourcePin from = new SourcePin(gateway, source, target, deadline);
@@ -97,8 +97,8 @@ public final class MergeApi {
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");
     }
-    if (!request.getDryRun()) {
-      from.pin(deadline);
+    if (!request.getDryRun() && !from.pin(deadline)) {
+      return Optional.empty();
     }
     Optional<MergeResult> result =
         new SmallMerge(gateway, request, from, deadline).into(target.getId());

@@ -19,6 +19,7 @@ import org.branchgraph.core.transaction.Transaction;
 final class SmallMerge implements Outcome {
   private static final int RECORDS_MAX = 20_000;
   private static final int BYTES_MAX = 16 << 20;
+  private static final long RELEASE_MILLIS = 30_000;
 
   private final Gateway gateway;
   private final MergeRequest request;
@@ -47,6 +48,9 @@ final class SmallMerge implements Outcome {
     } catch (Failure failure) {
       if (isTooLarge()) {
         return Optional.empty();
+      } else if (failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
+        // Else merges in the opposite direction would wait until the janitor had looked.
+        gateway.lane().start(() -> source.release(false, gateway.lane().deadline(RELEASE_MILLIS)));
       }
       throw failure;
     }

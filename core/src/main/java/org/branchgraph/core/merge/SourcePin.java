@@ -3,8 +3,10 @@ package org.branchgraph.core.merge;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
@@ -18,7 +20,10 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 
-/** The snapshot that is merged, pinned so that it can be the base of the next merge. */
+/**
+ * The snapshot that is merged, pinned so that it can be the base of the next merge. It must hold
+ * every merge in the opposite direction: two that crossed would leave two bases, and neither right.
+ */
 final class SourcePin {
   private static final String OWNER = "/merge/";
 
@@ -32,20 +37,26 @@ final class SourcePin {
   private final Snapshot snapshot;
   private final int target;
   private final String key;
+  private final String opposite;
+  private final Set<String> oppositeEndedBefore;
   private boolean pinned;
 
   /** With every commit acknowledged so far. */
   SourcePin(Gateway gateway, Branch source, Branch target, Deadline deadline) {
     this.gateway = gateway;
     this.source = source;
+    opposite = pair(target, source);
+    CatalogView before = gateway.catalog().refresh(deadline);
+    oppositeEndedBefore =
+        Sets.difference(
+            before.rows(Table.PINS, opposite).keySet(), before.rows(TRIALS, opposite).keySet());
     snapshot = new Snapshots(gateway).latest(List.of(source), deadline).getFirst().getSnapshot();
     this.target = target.getId();
-    key =
-        source.getId()
-            + OWNER
-            + target.getId()
-            + "/"
-            + HexFormat.of().toHexDigits(snapshot.getStamp());
+    key = pair(source, target) + HexFormat.of().toHexDigits(snapshot.getStamp());
+  }
+
+  private static String pair(Branch source, Branch target) {
+    return source.getId() + OWNER + target.getId() + "/";
   }
 
   /** Releases the bases of merges into branches that are gone. */
@@ -98,7 +109,8 @@ final class SourcePin {
     return snapshot;
   }
 
-  void pin(Deadline deadline) {
+  /** False if the merge has to wait for another, and then take a new snapshot. */
+  boolean pin(Deadline deadline) {
     long stamp = snapshot.getStamp();
     Trial trial =
         Trial.newBuilder()
@@ -108,19 +120,22 @@ final class SourcePin {
             .setUntil(
                 gateway.clock().now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK)
             .build();
-    gateway
-        .catalog()
-        .change(
-            deadline,
-            update -> {
-              if (!new Retained(update).holds(Snapshots.branch(update, source.getId()), stamp)) {
-                throw UNAVAILABLE.because(
-                    "the merge took longer than retention to begin; try again");
-              }
-              update.put(Table.PINS, key, Pins.of(source.getId(), stamp));
-              update.put(TRIALS, key, trial);
-            });
-    pinned = true;
+    pinned = gateway.catalog().update(deadline, update -> pin(update, trial));
+    return pinned;
+  }
+
+  private boolean pin(Catalog.Update update, Trial trial) {
+    if (!new Retained(update).holds(Snapshots.branch(update, source.getId()), trial.getStamp())) {
+      throw UNAVAILABLE.because("the merge took longer than retention to begin; try again");
+    }
+    // Of two merges that shared a pin, the one that found nothing to do would release it.
+    boolean taken = !source.getMirror() && update.get(Table.PINS, key) != null;
+    if (taken || !oppositeEndedBefore.containsAll(update.rows(Table.PINS, opposite).keySet())) {
+      return false;
+    }
+    update.put(Table.PINS, key, Pins.of(source.getId(), trial.getStamp()));
+    update.put(TRIALS, key, trial);
+    return true;
   }
 
   /** Keeps a snapshot that is not pinned for a little longer. */

@@ -21,8 +21,10 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.pump.Merger;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -137,6 +139,56 @@ class MergeTest {
   }
 
   @Test
+  void mergesInBothDirectionsAtOnceLeaveOneBase() {
+    Site.play(
+        24,
+        site -> {
+          site.populate("main", "r", 4);
+          site.branch("main").fork("wet").write(tx -> tx.set("r1", Map.of("flow", 7)));
+          site.branch("main").write(tx -> tx.set("r2", Map.of("flow", 7)));
+          int pieceRecords = site.world.pick(List.of(0, 2));
+          var forth = site.world.start(() -> mergeVia(site, 0, "wet", "main", pieceRecords));
+          site.world.sleep(site.world.random().nextInt(5));
+          mergeVia(site, 1, "main", "wet", pieceRecords);
+          forth.await();
+
+          // Against the wrong base, a value that is put back looks unchanged.
+          long flow = site.world.pick(List.of(0L, 10L));
+          String editor = site.world.pick(List.of("main", "wet"));
+          site.branch(editor)
+              .write(
+                  tx -> {
+                    tx.set("r1", Map.of("flow", flow + 1));
+                    tx.set("r2", Map.of("flow", flow + 2));
+                  });
+          Graph edited = site.graph(editor);
+          assertThat(merge(site, "wet", "main", Side.NEITHER).getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(edited);
+        });
+  }
+
+  @Test
+  void mergeWaitsOnlyAWhileForAnOppositeOneThatLostItsNode() {
+    Site.play(
+        4,
+        site -> {
+          SimBranch wet = site.branch("main").fork("wet");
+          site.populate("wet", "w", 1);
+          site.populate("main", "m", 1);
+          site.world.start(() -> ClientError.codeOf(() -> mergeVia(site, 0, "wet", "main", 0)));
+          while (Pins.on(site.cluster.node(0).gateway().catalog().view(), wet.id()).isEmpty()) {
+            site.world.sleep(1);
+          }
+          site.cluster.node(0).crash();
+
+          long began = site.world.millis();
+          mergeVia(site, 1, "main", "wet", 0);
+          assertThat(site.world.millis() - began).isLessThan(300_000);
+          assertThat(site.graph("wet").live()).containsExactly("m0", "root", "w0");
+        });
+  }
+
+  @Test
   void requestThatWasLeftOnACutOffNodeTakesNoLaterChangeAlong() {
     Site.play(
         6,
@@ -231,6 +283,18 @@ class MergeTest {
   private static MergeResult merge(Site site, String source, String target, Side prefer) {
     var request = MergeRequest.newBuilder().setSource(source).setTarget(target).setPrefer(prefer);
     return site.client.call(MergesGrpc.getMergeMethod(), request.build());
+  }
+
+  private static void mergeVia(Site site, int node, String source, String target, int records) {
+    MergeRequest.Builder request =
+        MergeRequest.newBuilder()
+            .setSource(source)
+            .setTarget(target)
+            .setPieceRecords(records)
+            .setRequestId(site.world.random().nextLong());
+    SimClient client = site.cluster.client(site.cluster.node(node));
+    assertThat(Merger.merge(client.remote(), request.build(), progress -> {}).getConflictsList())
+        .isEmpty();
   }
 
   /** Every type, prop, content and link, by name. */
