@@ -62,6 +62,12 @@ class CutRequest(_message.Message):
     pieces: _containers.RepeatedCompositeFieldContainer[CutRequest.Piece]
     def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
 
+class ForgetPartnerRequest(_message.Message):
+    __slots__ = ["id"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
 class HeldBranch(_message.Message):
     __slots__ = ["branch", "name", "published"]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
@@ -84,11 +90,34 @@ class Holdings(_message.Message):
     unfinished: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
     def __init__(self, cluster: _Optional[int] = ..., origin: _Optional[str] = ..., branches: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unfinished: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
 
+class ListPartnersRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
 class Origin(_message.Message):
     __slots__ = ["name"]
     NAME_FIELD_NUMBER: _ClassVar[int]
     name: str
     def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class PartnerList(_message.Message):
+    __slots__ = ["partners"]
+    class Partner(_message.Message):
+        __slots__ = ["branches", "id", "newest_unix_millis", "oldest_unix_millis", "snapshots"]
+        BRANCHES_FIELD_NUMBER: _ClassVar[int]
+        ID_FIELD_NUMBER: _ClassVar[int]
+        NEWEST_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        OLDEST_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+        branches: int
+        id: str
+        newest_unix_millis: int
+        oldest_unix_millis: int
+        snapshots: int
+        def __init__(self, id: _Optional[str] = ..., branches: _Optional[int] = ..., snapshots: _Optional[int] = ..., oldest_unix_millis: _Optional[int] = ..., newest_unix_millis: _Optional[int] = ...) -> None: ...
+    PARTNERS_FIELD_NUMBER: _ClassVar[int]
+    partners: _containers.RepeatedCompositeFieldContainer[PartnerList.Partner]
+    def __init__(self, partners: _Optional[_Iterable[_Union[PartnerList.Partner, _Mapping]]] = ...) -> None: ...
 
 class PlanRequest(_message.Message):
     __slots__ = ["branches", "holdings", "since"]

@@ -47,6 +47,7 @@ public final class Main {
           GcCommand.class,
           CheckCommand.class,
           SyncCommand.class,
+          PartnerCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
 

@@ -105,6 +105,21 @@ class SyncCommandsTest {
   }
 
   @Test
+  void partnerIsListedUntilItIsForgotten() {
+    on(source, "sync", "--to", partner.clientConfig(), "--branch", "main", "--as", "gone");
+    List<String> ids = on(source, "partner", "list").findValuesAsText("id");
+    String id = ids.stream().filter(each -> each.endsWith(".gone")).findAny().orElseThrow();
+
+    on(source, "partner", "forget", id);
+
+    assertThat(on(source, "partner", "list").findValuesAsText("id"))
+        .hasSize(ids.size() - 1)
+        .doesNotContain(id);
+    assertThat(Cli.run("partner", "forget", id, "--config", source.clientConfig()).err())
+        .contains("nothing is kept");
+  }
+
+  @Test
   void chunksOfFormatOneStillApply() throws URISyntaxException {
     Path fixture = Path.of(getClass().getResource("/chunks-format-1").toURI());
     assertThat(on(partner, "sync", "--as", "old", "--apply", fixture).get("waiting")).isEmpty();

@@ -2,17 +2,21 @@ package org.branchgraph.core.sync;
 
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
 import org.branchgraph.api.Holdings;
+import org.branchgraph.api.PartnerList;
 import org.branchgraph.api.SyncProgress;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Stamps;
 
-/** Describes what a partner holds, for a source and for people. */
+/** Describes what a partner holds, and what a source keeps for it. */
 final class Reports {
   private Reports() {}
 
@@ -35,6 +39,23 @@ final class Reports {
       }
     }
     return holdings.build();
+  }
+
+  static PartnerList partners(CatalogView catalog) {
+    PartnerList.Builder partners = PartnerList.newBuilder();
+    SyncPins.byPartner(catalog)
+        .forEach((id, pins) -> partners.addPartners(partner(id, Set.copyOf(pins.values()))));
+    return partners.build();
+  }
+
+  private static PartnerList.Partner.Builder partner(String id, Set<Pin> pins) {
+    LongSummaryStatistics stamps = pins.stream().mapToLong(Pin::getStamp).summaryStatistics();
+    return PartnerList.Partner.newBuilder()
+        .setId(id)
+        .setBranches((int) pins.stream().mapToInt(Pin::getBranch).distinct().count())
+        .setSnapshots(pins.size())
+        .setOldestUnixMillis(Stamps.toUnixMillis(stamps.getMin()))
+        .setNewestUnixMillis(Stamps.toUnixMillis(stamps.getMax()));
   }
 
   static SyncProgress progress(CatalogView catalog) {

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.branchgraph.api.CutChunk;
 import org.branchgraph.api.CutChunkList;
 import org.branchgraph.api.CutRequest;
@@ -84,15 +85,20 @@ final class Source {
   }
 
   Released release(Holdings holdings, Deadline deadline) {
+    return release(
+        deadline,
+        update ->
+            new SyncPins(update, holdings)
+                .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
+  }
+
+  Released forget(String partner, Deadline deadline) {
+    return release(deadline, update -> SyncPins.releaseAll(update, partner));
+  }
+
+  private Released release(Deadline deadline, Function<Catalog.Update, Integer> pins) {
     gateway.catalog().refresh(deadline);
-    int pins =
-        Retries.update(
-            gateway,
-            deadline,
-            update ->
-                new SyncPins(update, holdings)
-                    .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
-    return Released.newBuilder().setPins(pins).build();
+    return Released.newBuilder().setPins(Retries.update(gateway, deadline, pins)).build();
   }
 
   CutChunkList cut(CutRequest request, Deadline deadline) {

@@ -31,6 +31,14 @@ public final class SyncApi {
         Caller.Role.WRITER,
         (caller, holdings, deadline) -> source.release(holdings, deadline));
     api.serve(
+        SyncSourceGrpc.getListPartnersMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> Reports.partners(gateway.catalog().refresh(deadline)));
+    api.serve(
+        SyncSourceGrpc.getForgetPartnerMethod(),
+        Caller.Role.ADMIN,
+        (caller, request, deadline) -> source.forget(request.getId(), deadline));
+    api.serve(
         SyncSourceGrpc.getCutChunksMethod(),
         Caller.Role.READER,
         (caller, request, deadline) -> gate.pass(deadline, () -> source.cut(request, deadline)));

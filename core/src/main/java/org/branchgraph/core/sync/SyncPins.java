@@ -7,6 +7,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Run;
@@ -28,6 +32,10 @@ final class SyncPins {
   private static final String OWNER = "/sync/";
   private static final String BASE = "base/";
   private static final String STOP = "stop/";
+
+  /** A branch, a partner's id, a kind and a stamp. */
+  private static final Pattern KEY =
+      Pattern.compile("\\d+" + OWNER + "(.+)/\\w+/\\w+", Pattern.DOTALL);
 
   /** Nothing says which exports were applied, or by how many partners. */
   private static final int EXPORTS_KEPT = 4;
@@ -53,6 +61,27 @@ final class SyncPins {
 
   static boolean everSent(CatalogView catalog, Branch branch) {
     return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+  }
+
+  /** The pins of each partner, by its id and then by their keys. */
+  static SortedMap<String, Map<String, Pin>> byPartner(CatalogView catalog) {
+    SortedMap<String, Map<String, Pin>> partners = new TreeMap<>();
+    for (Map.Entry<String, Pin> pin : catalog.rows(Table.PINS, "").entrySet()) {
+      Matcher key = KEY.matcher(pin.getKey());
+      if (key.matches()) {
+        partners
+            .computeIfAbsent(key.group(1), id -> new TreeMap<>())
+            .put(key.group(), pin.getValue());
+      }
+    }
+    return partners;
+  }
+
+  /** Returns how many pins went. */
+  static int releaseAll(Catalog.Update update, String partner) {
+    Set<String> keys = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).keySet();
+    keys.forEach(key -> update.remove(Table.PINS, key));
+    return keys.size();
   }
 
   void pin(Run run) {

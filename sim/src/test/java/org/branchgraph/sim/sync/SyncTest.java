@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.api.CreateTokenRequest;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.ForgetPartnerRequest;
+import org.branchgraph.api.ListPartnersRequest;
+import org.branchgraph.api.PartnerList;
 import org.branchgraph.api.SyncProgress;
 import org.branchgraph.api.SyncProgressRequest;
+import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.api.TokensGrpc;
@@ -212,6 +217,59 @@ class SyncTest {
           assertThat(ClientError.codeOf(() -> pair.source.branch("main").at(base).get("root")))
               .isEqualTo(ErrorCode.EXPIRED);
         });
+  }
+
+  @Test
+  void forgottenPartnerHoldsNothingAndItsNextSyncStillEndsRight() {
+    Pair.play(
+        16,
+        SimSpec.of(3).withRetention(5000),
+        pair -> {
+          Site source = pair.source;
+          source.populate("main", "r", 20);
+          source.branch("main").forkMany(List.of("wet", "dry"), 0);
+          source.populate("wet", "w", 3);
+          pair.sync(0, "main", "wet");
+          long exported = pair.export(0, 0, "dry").stamp();
+          source.remove("main", "r3");
+          source.remove("wet", "r4");
+          source.remove("wet", "w1");
+          if (pair.world.chance(0.5)) {
+            pair.syncAndDie(1, 1, "main", "wet");
+          }
+          List<PartnerList.Partner> partners = partners(source);
+          assertThat(partners).extracting(PartnerList.Partner::getBranches).containsExactly(2, 2);
+
+          forget(source, partners.stream().filter(each -> each.getId().endsWith(".origin")));
+          source.age();
+          assertThat(partners(source))
+              .extracting(PartnerList.Partner::getId)
+              .containsExactly("files");
+          assertThat(source.branch("dry").at(exported).scan()).hasSize(21);
+          forget(source, partners(source).stream());
+          assertThat(partners(source)).isEmpty();
+          assertThat(ClientError.codeOf(() -> pair.export(exported, 0, "main")))
+              .isEqualTo(ErrorCode.EXPIRED);
+
+          if (pair.world.chance(0.5)) {
+            pair.target.age();
+          }
+          for (String next : List.of(pair.world.pick(List.of("main", "wet", "dry")), "*")) {
+            pair.sync(pair.world.pick(List.of(0, 5)), next);
+          }
+          pair.assertMirrored("main", "wet", "dry");
+        });
+  }
+
+  private static List<PartnerList.Partner> partners(Site site) {
+    var request = ListPartnersRequest.getDefaultInstance();
+    return site.client.call(SyncSourceGrpc.getListPartnersMethod(), request).getPartnersList();
+  }
+
+  private static void forget(Site site, Stream<PartnerList.Partner> partners) {
+    partners
+        .map(partner -> ForgetPartnerRequest.newBuilder().setId(partner.getId()).build())
+        .forEach(request -> site.client.call(SyncSourceGrpc.getForgetPartnerMethod(), request));
   }
 
   @Test
