@@ -66,14 +66,14 @@ final class Applier implements com.alipay.sofa.jraft.StateMachine {
     EntryLog entries = member.entries();
     SnapshotMeta snapshot = entries.ledger().snapshot();
     LogId committed = entries.ledger().committed();
-    LogEntry last = entries.getEntry(Math.min(committed.getIndex(), entries.getLastLogIndex()));
+    LogEntry last = entries.held(Math.min(committed.getIndex(), entries.getLastLogIndex()));
     // An entry of the same term and no higher index is part of the committed log too.
     if (snapshot == null || last == null || last.getId().getTerm() != committed.getTerm()) {
       return;
     }
     long index = snapshot.getLastIncludedIndex();
     while (++index <= last.getId().getIndex() && !member.machine().released()) {
-      LogEntry entry = Invariants.present(entries.getEntry(index), "a committed entry");
+      LogEntry entry = Invariants.present(entries.held(index), "a committed entry");
       if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
         pass(index, entry.getId().getTerm(), entry.getData());
       }
@@ -91,6 +91,7 @@ final class Applier implements com.alipay.sofa.jraft.StateMachine {
     LogId last = new LogId();
     for (; committed.hasNext(); committed.next()) {
       last = new LogId(committed.getIndex(), committed.getTerm());
+      Invariants.check(last.getTerm() != EntryLog.DROPPED_TERM, "only applied entries are dropped");
       boolean wasMidEntry = midEntry();
       pass(last.getIndex(), last.getTerm(), committed.getData());
       if (wasMidEntry && !midEntry() && member.snapshots().markWanted()) {

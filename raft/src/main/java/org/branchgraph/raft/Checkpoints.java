@@ -144,7 +144,6 @@ final class Checkpoints {
     int keepFrom = wal.headSegment();
     long restated = 0;
     for (EntryLog log : logs) {
-      log.forgetDropped();
       if (isStuck(log)) {
         log.moveOutOfSegmentsBefore(heads.getFirst());
       }

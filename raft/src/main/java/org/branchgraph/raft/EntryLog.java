@@ -2,7 +2,9 @@ package org.branchgraph.raft;
 
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * own. So an entry can be moved out of an old segment by writing it again.
  */
 final class EntryLog implements LogStorage {
+  /** What the library too calls the term of an entry that is gone. */
+  static final long DROPPED_TERM = 0;
+
   private final Ledger ledger;
   private final Wal wal;
   private final Alarm alarm;
@@ -93,16 +98,6 @@ final class EntryLog implements LogStorage {
     ledger.retire();
   }
 
-  /**
-   * Dropped entries can be read until this is called. The library reads an entry after it has let
-   * go of the lock under which it checked the index, and takes a missing one for corruption.
-   */
-  synchronized void forgetDropped() {
-    long first = getFirstLogIndex();
-    positions.keySet().removeIf((long held) -> held < first);
-    configurations.headMap(first).clear();
-  }
-
   /** The oldest segment that holds an entry, or the given one if that is older. */
   synchronized int oldestSegment(int atMost) {
     long oldest = positions.values().longStream().min().orElse(Long.MAX_VALUE);
@@ -140,8 +135,22 @@ final class EntryLog implements LogStorage {
     return lastIndex;
   }
 
+  /**
+   * The library reads an entry after it has let go of the lock under which it checked the index,
+   * and takes a missing one for corruption. So one that was dropped meanwhile has a stand-in, which
+   * {@link Outbound} never sends.
+   */
   @Override
   public synchronized @Nullable LogEntry getEntry(long index) {
+    if (index >= getFirstLogIndex()) {
+      return held(index);
+    }
+    LogEntry standIn = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    standIn.setId(new LogId(index, DROPPED_TERM));
+    return standIn;
+  }
+
+  synchronized @Nullable LogEntry held(long index) {
     if (index == lastIndex && newest != null) {
       return newest;
     }
@@ -188,6 +197,7 @@ final class EntryLog implements LogStorage {
   @Override
   public synchronized boolean truncatePrefix(long firstIndexKept) {
     ledger.update(state -> state.setDroppedIndex(firstIndexKept - 1));
+    forgetDropped();
     if (lastIndex < firstIndexKept) {
       endAt(firstIndexKept - 1);
     }
@@ -253,6 +263,12 @@ final class EntryLog implements LogStorage {
     lastIndex = index;
     durableIndex = index;
     newest = null;
+  }
+
+  private void forgetDropped() {
+    long first = getFirstLogIndex();
+    positions.keySet().removeIf((long held) -> held < first);
+    configurations.headMap(first).clear();
   }
 
   private void forgetAfter(long index) {

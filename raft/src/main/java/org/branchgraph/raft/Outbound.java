@@ -1,6 +1,8 @@
 package org.branchgraph.raft;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -80,6 +82,12 @@ final class Outbound implements RpcClient {
   }
 
   private void append(AppendEntriesRequest request, long millis, Consumer<Message> done) {
+    if (holdsDroppedEntry(request)) {
+      // As after a lost message, the library starts over, and finds that a snapshot is needed.
+      Message failure = Post.error(RaftError.EAGAIN, "the entries have been dropped");
+      member().host().loop().execute(() -> done.accept(failure));
+      return;
+    }
     Member peer = peer(request.getPeerId());
     Followers followers = member().followers();
     long lastIndex = Feed.lastIndexOf(request);
@@ -97,6 +105,15 @@ final class Outbound implements RpcClient {
     } else {
       followers.send(peer, request, millis, noted);
     }
+  }
+
+  private static boolean holdsDroppedEntry(AppendEntriesRequest request) {
+    for (EntryMeta entry : request.getEntriesList()) {
+      if (entry.getTerm() == EntryLog.DROPPED_TERM) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void call(

@@ -160,7 +160,7 @@ public final class RaftReplication implements Replication, Closeable {
     host.alarm().silence();
   }
 
-  private EntryLog log(int group) {
+  EntryLog log(int group) {
     return logs.computeIfAbsent(group, unused -> new EntryLog(group, host.wal(), host.alarm()));
   }
 

@@ -18,16 +18,17 @@ class EntryLogTest {
   @TempDir Path folder;
 
   @Test
-  void anEntryCanStillBeReadJustAfterItWasDropped() throws IOException {
+  void onlyADroppedEntryHasAStandIn() throws IOException {
     try (Wal wal = new Wal(folder)) {
       EntryLog log = recover(wal);
       log.appendEntries(List.of(entry(1, 1), entry(2, 1), entry(3, 1)));
       log.truncatePrefix(3);
 
       assertThat(log.getFirstLogIndex()).isEqualTo(3);
-      assertThat(log.getEntry(1)).isEqualTo(entry(1, 1));
-      log.forgetDropped();
-      assertThat(log.getEntry(1)).isNull();
+      assertThat(log.getEntry(1).getId()).isEqualTo(new LogId(1, EntryLog.DROPPED_TERM));
+      assertThat(log.held(1)).isNull();
+      assertThat(log.getEntry(3)).isEqualTo(entry(3, 1));
+      assertThat(log.getEntry(4)).isNull();
     }
   }
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.branchgraph.core.runtime.Failure;
@@ -27,6 +29,30 @@ class SnapshotTest extends ClusterFixture {
     start(behind);
     assertConverges(nodes);
     assertThat(behind.logFiles(".snapshot")).isEmpty();
+  }
+
+  /** The library believes in the entries, as a thread does that stalls between check and read. */
+  @Test
+  void aLeaderOutlivesTheLossOfEntriesThatItIsAboutToSendALaggard() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      founders.add(newNode(Checkpoints.Policy.DEFAULT).member(1));
+    }
+    start(nodes.get(0));
+    start(nodes.get(1));
+    write(20, 100);
+    TestNode leader = leader();
+    EntryLog entries = leader.entries(GROUP);
+    entries.truncatePrefix(entries.getLastLogIndex() - 5);
+
+    start(nodes.get(2));
+    for (int beat = 0; beat < 8; beat++) {
+      write(1, 100);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Library.BEAT_MILLIS));
+    }
+    assertThat(leader.failure).isNull();
+
+    leader.stop();
+    assertConverges(nodes.stream().filter(TestNode::isUp).toList());
   }
 
   @Test

@@ -88,6 +88,10 @@ final class TestNode implements RaftReplication.Alarms {
     return journal;
   }
 
+  EntryLog entries(int group) {
+    return replication.log(group);
+  }
+
   void silence() {
     replication.silence();
   }
