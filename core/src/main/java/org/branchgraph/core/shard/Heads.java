@@ -61,8 +61,22 @@ final class Heads {
     nextSurveyTurnNanos = lane.nanos();
   }
 
-  /** The present versions of some records. None is above the stamp, though all may be below. */
-  record Present(Page page, long newest) {}
+  /**
+   * The present versions of some records.
+   *
+   * @param newest none is above this stamp, though all may be below
+   * @param among how many records their rows have
+   */
+  record Present(Page page, long newest, int among) {
+    static final Present NOTHING = new Present(Pages.EMPTY, 0, 0);
+
+    Present followedBy(Present next) {
+      return among == 0
+          ? next
+          : new Present(
+              Pages.join(page, next.page), Math.max(newest, next.newest), among + next.among);
+    }
+  }
 
   /** The span's records above the stamp, up to the limit; null if they are not kept here. */
   @Nullable Present read(int layer, Span span, long since, int limit) {
@@ -73,20 +87,17 @@ final class Heads {
     LayerHead[] sides = sides(layer);
     int hash = (int) Keys.hash(span.getFrom());
     int parts = Spans.parts(span);
-    Page page = Pages.EMPTY;
-    long newest = 0;
-    for (int i = 0; i < SIDES.length && page.getResume().isEmpty(); i++) {
-      byte[] row = (parts & SIDES[i].parts()) == 0 ? Row.EMPTY : sides[i].row(hash);
-      if (row == null) {
-        return null;
-      } else if (Row.newest(row) > since) {
-        Page all = Row.page(row, span);
-        Page recent = since == 0 ? all : Pages.retain(all, record -> record.stamp() > since);
-        page = Pages.join(page, Pages.cut(recent, limit - page.getCount()));
-        newest = Math.max(newest, Row.newest(row));
+    Present all = Present.NOTHING;
+    for (int i = 0; i < SIDES.length && all.page().getResume().isEmpty(); i++) {
+      if ((parts & SIDES[i].parts()) != 0) {
+        Present side = sides[i].read(hash, span, since, limit - all.page().getCount());
+        if (side == null) {
+          return null;
+        }
+        all = side.among() == 0 ? all : all.followedBy(side);
       }
     }
-    return new Present(page, newest);
+    return all;
   }
 
   /** To be told of everything that the replica writes. */

@@ -3,6 +3,8 @@ package org.branchgraph.core.shard;
 import java.util.function.IntConsumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -14,12 +16,6 @@ import org.jspecify.annotations.Nullable;
  * a hash that is not here has no record, which is so for most reads of a fork.
  */
 final class LayerHead {
-
-  /** An edit walks the whole row, so many in a run cost more than reading a large one again. */
-  private static final int LARGE_ROW_BYTES = 32 << 10;
-
-  private static final int UNREAD_EDITS_MAX = 64;
-
   /** The store may have records that are not in memory. */
   private static final byte[] UNLOADED = {};
 
@@ -34,8 +30,6 @@ final class LayerHead {
   private boolean surveying = true;
   private boolean complete;
 
-  private int unreadEdits;
-
   LayerHead(Store store, int layer, Side side, IntConsumer growth) {
     this.store = store;
     this.layer = layer;
@@ -48,23 +42,36 @@ final class LayerHead {
     return rows;
   }
 
-  /** The row at a hash, read from the store if need be; null if it is too large to keep. */
+  /** As {@link Heads#read}. Reads the row from the store if need be. */
   @SuppressWarnings("ReferenceEquality") // The markers differ only in identity.
-  byte @Nullable [] row(int hash) {
-    unreadEdits = 0;
-    byte[] row = known(hash);
+  Heads.@Nullable Present read(int hash, Span span, long since, int limit) {
+    Object row = known(hash);
     if (row == UNLOADED) {
-      row = load(hash);
-      rows.put(hash, row);
+      row = keep(hash, load(hash));
     }
-    return row == TOO_LARGE ? null : row;
+    if (row instanceof ChunkedRow chunked) {
+      return chunked.newest() <= since
+          ? Heads.Present.NOTHING
+          : new Heads.Present(chunked.page(span, since, limit), chunked.newest(), chunked.count());
+    } else if (row == TOO_LARGE) {
+      return null;
+    }
+    byte[] packed = (byte[]) row;
+    return Row.newest(packed) <= since
+        ? Heads.Present.NOTHING
+        : new Heads.Present(
+            Row.page(packed, span, since, limit), Row.newest(packed), Row.count(packed));
   }
 
   void put(int hash, byte[] key, byte[] value) {
-    byte[] row = toEdit(hash);
-    if (row.length > 0) {
-      boolean fits = row.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
-      rows.put(hash, fits ? Row.with(row, key, value) : TOO_LARGE);
+    Object row = known(hash);
+    if (row instanceof ChunkedRow chunked) {
+      int before = chunked.bytes();
+      chunked.put(key, value);
+      resized(hash, chunked, before);
+    } else if (row instanceof byte[] packed && packed.length > 0) {
+      boolean fits = packed.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
+      keep(hash, fits ? Row.with(packed, key, value) : TOO_LARGE);
     } else if (surveying) {
       found(hash);
     }
@@ -80,8 +87,19 @@ final class LayerHead {
   }
 
   void delete(int hash, byte[] key) {
-    byte[] row = toEdit(hash);
-    if (row.length > 0 && Row.has(row, key)) {
+    Object row = known(hash);
+    if (row instanceof ChunkedRow chunked) {
+      int before = chunked.bytes();
+      if (chunked.remove(key)) {
+        // An older version may show again. Looking it up spares reading the whole row.
+        try (Cursor older = store.scan(Spans.stored(layer, Spans.of(Keys.recordKey(key))))) {
+          if (older.valid()) {
+            chunked.put(older.key(), older.value());
+          }
+        }
+        resized(hash, chunked, before);
+      }
+    } else if (row instanceof byte[] packed && packed.length > 0 && Row.has(packed, key)) {
       rows.put(hash, UNLOADED);
     }
   }
@@ -104,18 +122,21 @@ final class LayerHead {
     endSurvey(false);
   }
 
-  private byte[] toEdit(int hash) {
-    byte[] row = known(hash);
-    if (row.length > LARGE_ROW_BYTES && ++unreadEdits > UNREAD_EDITS_MAX) {
-      unreadEdits = 0;
-      rows.put(hash, UNLOADED);
-      return UNLOADED;
-    }
-    return row;
+  private Object keep(int hash, byte[] row) {
+    Object kept = ChunkedRow.isWorthwhile(row) ? new ChunkedRow(row) : row;
+    rows.put(hash, kept);
+    return kept;
   }
 
-  private byte[] known(int hash) {
-    byte[] row = rows.get(hash);
+  private void resized(int hash, ChunkedRow row, int bytesBefore) {
+    rows.grew(row.bytes() - bytesBefore);
+    if (row.bytes() > side.rowBytesMax) {
+      rows.put(hash, TOO_LARGE);
+    }
+  }
+
+  private Object known(int hash) {
+    Object row = rows.get(hash);
     if (row != null) {
       return row;
     }

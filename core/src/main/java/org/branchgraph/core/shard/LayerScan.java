@@ -42,6 +42,7 @@ final class LayerScan {
   private final long stamp;
   private boolean usesCache;
   private @Nullable SpanWalk walk;
+  private long since;
   private long newest;
   private long validUntil = Long.MAX_VALUE;
   private int bytes;
@@ -118,10 +119,11 @@ final class LayerScan {
     if (isSpent()) {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
+    since = Math.max(request.getSince(), span.getSince());
     Heads heads = usesCache ? replica.headsFor(request.getLayer(), span) : null;
     Heads.Present present =
-        heads == null ? null : heads.read(request.getLayer(), span, request.getSince(), room());
-    if (present == null || (present.newest() > stamp && !isWorthRewinding(present.page()))) {
+        heads == null ? null : heads.read(request.getLayer(), span, since, room());
+    if (present == null || (present.newest() > stamp && !isWorthRewinding(present))) {
       int visitedBefore = visited;
       Page stored = readStore(span);
       if (usesCache && heads == null) {
@@ -140,12 +142,14 @@ final class LayerScan {
    * Whether looking up the newer records beats a scan. With a fixed bound, reads of a long and busy
    * entity would all become scans once they ran late, and so stay late.
    */
-  private boolean isWorthRewinding(Page page) {
+  private boolean isWorthRewinding(Heads.Present present) {
+    Page page = present.page();
     int newer = 0;
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
       newer += record.stamp() > stamp ? 1 : 0;
     }
-    return newer <= Math.max(FEW_REWOUND, page.getCount() / STEPS_PER_LOOK_UP);
+    int steps = since == 0 ? page.getCount() : present.among();
+    return newer <= Math.max(FEW_REWOUND, steps / STEPS_PER_LOOK_UP);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */
@@ -197,7 +201,7 @@ final class LayerScan {
         Skips.downTo(cursor, key, leap ? stamp : version - 1);
         continue;
       }
-      boolean recent = version > request.getSince();
+      boolean recent = version > since;
       boolean wanted =
           recent
               ? taken == 0 || (request.getHistory() && !isFull(taken))
@@ -210,7 +214,7 @@ final class LayerScan {
         requireRoomForHistory(taken);
         Skips.downTo(cursor, key, stopBelow(version));
       } else if (recent && request.getSuperseded()) {
-        Skips.downTo(cursor, key, request.getSince());
+        Skips.downTo(cursor, key, since);
       } else {
         Skips.record(cursor, key);
         return;

@@ -46,8 +46,16 @@ final class Row {
     return ByteBuffer.wrap(row).getLong(0);
   }
 
-  /** The row's records in the span. */
-  static Page page(byte[] row, Span span) {
+  /** The row's records in the span and above the stamp, up to the limit. */
+  static Page page(byte[] row, Span span, long since, int limit) {
+    if (newest(row) <= since) {
+      return Pages.EMPTY;
+    }
+    Page all = page(row, span);
+    return Pages.cut(since == 0 ? all : Pages.retain(all, record -> record.stamp() > since), limit);
+  }
+
+  private static Page page(byte[] row, Span span) {
     PageCursor first = records(row);
     if (!first.valid()) {
       return Pages.EMPTY;
@@ -81,6 +89,13 @@ final class Row {
         rest == 0 ? start : last(row) + edited.length - row.length);
   }
 
+  /** The row without this stored version's record. */
+  static byte[] without(byte[] row, byte[] key) {
+    Slice gone = keyOf(key);
+    Page all = Pages.of(row, HEADER_BYTES, row.length, count(row), ByteString.EMPTY);
+    return of(Pages.retain(all, record -> record.compareTo(gone) != 0));
+  }
+
   /** Whether the row has exactly this stored version. */
   static boolean has(byte[] row, byte[] key) {
     PageCursor record = records(row);
@@ -89,17 +104,22 @@ final class Row {
 
   /** Moves to where the stored version's record belongs, and says whether it is there. */
   private static boolean seek(PageCursor record, byte[] stored) {
-    int length = stored.length - Keys.LAYER_BYTES - Keys.STAMP_BYTES;
-    Slice key = Slice.of(UnsafeByteOperations.unsafeWrap(stored, Keys.LAYER_BYTES, length));
+    Slice key = keyOf(stored);
     record.seek(key);
     return record.valid() && record.compareTo(key) == 0;
   }
 
-  private static PageCursor records(byte[] row) {
+  /** The key of the stored version's record. */
+  static Slice keyOf(byte[] stored) {
+    int length = stored.length - Keys.LAYER_BYTES - Keys.STAMP_BYTES;
+    return Slice.of(UnsafeByteOperations.unsafeWrap(stored, Keys.LAYER_BYTES, length));
+  }
+
+  static PageCursor records(byte[] row) {
     return new PageCursor(row, HEADER_BYTES, row.length);
   }
 
-  private static int count(byte[] row) {
+  static int count(byte[] row) {
     return ByteBuffer.wrap(row).getInt(COUNT_OFFSET);
   }
 

@@ -9,10 +9,10 @@ import org.branchgraph.core.graph.Part;
 enum Side {
   STATE(Part.HEADER.code(), Part.OUT.code(), 512 << 10),
   /** A read of an entity takes all of these, so even a long row is cheaper than the store. */
-  OUTGOING(Part.OUT.code(), Part.IN.code(), 4 << 20),
+  OUTGOING(Part.OUT.code(), Part.IN.code(), 8 << 20),
   INCOMING(Part.IN.code(), (byte) Part.values().length, 512 << 10);
 
-  /** Each write copies its row, so a longer one is left to the store. */
+  /** Reading a row from the store holds up the lane, so a longer one is left there. */
   final int rowBytesMax;
 
   private final byte firstPart;
