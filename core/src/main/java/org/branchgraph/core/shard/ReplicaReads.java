@@ -84,6 +84,7 @@ final class ReplicaReads {
         .addAllPages(pages)
         .setTookTurn(tookTurn)
         .setNewest(scan.newest())
+        .setHorizon(replica.horizon().getReads())
         .setValidUntil(Math.max(stamp, Math.min(known, scan.validUntil())))
         .setWholeLayer(
             shard.getFrom() <= Keys.firstPosition(layer)

@@ -30,7 +30,7 @@ public final class Transactions {
   private final NavigableMap<Long, Deadline> leases = new TreeMap<>();
   private long lastSequence;
   private long floor;
-  private boolean floorKnown;
+  private long startedAt = Long.MAX_VALUE;
 
   Transactions(Gateway gateway, long name) {
     this.gateway = gateway;
@@ -110,11 +110,15 @@ public final class Transactions {
 
   /** A restart forgets the fences, but they all lie before it. */
   long floor() {
-    if (!floorKnown && gateway.clock().isAgreed()) {
-      floorKnown = true;
-      floor = Math.max(floor, gateway.clock().now());
+    return startedAt() == Long.MAX_VALUE ? floor : Math.max(floor, startedAt);
+  }
+
+  /** A stamp from after the node's start; {@code Long.MAX_VALUE} until it knows the time. */
+  long startedAt() {
+    if (startedAt == Long.MAX_VALUE && gateway.clock().isAgreed()) {
+      startedAt = gateway.clock().now();
     }
-    return floor;
+    return startedAt;
   }
 
   Transaction begin(Begin begin, Transaction.Kind kind, Deadline deadline) {

@@ -86,6 +86,7 @@ final class LayerReader {
       all.setStamp(Math.max(all.getStamp(), reply.getStamp()))
           .setTookTurn(all.getTookTurn() || reply.getTookTurn())
           .setNewest(Math.max(all.getNewest(), reply.getNewest()))
+          .setHorizon(Math.max(all.getHorizon(), reply.getHorizon()))
           .setValidUntil(Math.min(all.getValidUntil(), reply.getValidUntil()));
     }
     return all.addAllPages(Arrays.asList(pages)).build();
