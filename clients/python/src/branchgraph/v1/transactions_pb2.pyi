@@ -77,22 +77,26 @@ class Entities(_message.Message):
     def __init__(self, found: _Optional[_Iterable[_Union[Found, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
 
 class Found(_message.Message):
-    __slots__ = ["entity", "links"]
+    __slots__ = ["changes", "entity", "links"]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
     ENTITY_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    changes: LinkChanges
     entity: _graph_pb2.Entity
     links: LinkPage
-    def __init__(self, entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ...) -> None: ...
+    def __init__(self, entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., changes: _Optional[_Union[LinkChanges, _Mapping]] = ...) -> None: ...
 
 class Get(_message.Message):
-    __slots__ = ["content", "ids", "links"]
+    __slots__ = ["content", "held", "ids", "links"]
     CONTENT_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     content: bool
+    held: _containers.RepeatedCompositeFieldContainer[LinksVersion]
     ids: _containers.RepeatedScalarFieldContainer[str]
     links: bool
-    def __init__(self, ids: _Optional[_Iterable[str]] = ..., content: bool = ..., links: bool = ...) -> None: ...
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., content: bool = ..., links: bool = ..., held: _Optional[_Iterable[_Union[LinksVersion, _Mapping]]] = ...) -> None: ...
 
 class IdPage(_message.Message):
     __slots__ = ["cursor", "ids"]
@@ -102,6 +106,14 @@ class IdPage(_message.Message):
     ids: _containers.RepeatedScalarFieldContainer[str]
     def __init__(self, ids: _Optional[_Iterable[str]] = ..., cursor: _Optional[int] = ...) -> None: ...
 
+class LinkChanges(_message.Message):
+    __slots__ = ["removed", "set"]
+    REMOVED_FIELD_NUMBER: _ClassVar[int]
+    SET_FIELD_NUMBER: _ClassVar[int]
+    removed: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Link]
+    set: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Link]
+    def __init__(self, set: _Optional[_Iterable[_Union[_graph_pb2.Link, _Mapping]]] = ..., removed: _Optional[_Iterable[_Union[_graph_pb2.Link, _Mapping]]] = ...) -> None: ...
+
 class LinkPage(_message.Message):
     __slots__ = ["cursor", "links"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
@@ -109,6 +121,16 @@ class LinkPage(_message.Message):
     cursor: bytes
     links: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Link]
     def __init__(self, links: _Optional[_Iterable[_Union[_graph_pb2.Link, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+
+class LinksVersion(_message.Message):
+    __slots__ = ["origin", "stamp", "unchanged_since"]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNCHANGED_SINCE_FIELD_NUMBER: _ClassVar[int]
+    origin: int
+    stamp: int
+    unchanged_since: int
+    def __init__(self, origin: _Optional[int] = ..., stamp: _Optional[int] = ..., unchanged_since: _Optional[int] = ...) -> None: ...
 
 class ListLinks(_message.Message):
     __slots__ = ["cursor", "id", "incoming", "limit", "type"]
@@ -137,7 +159,7 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "id", "ids", "links", "problem", "snapshot", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "id", "ids", "links", "links_version", "problem", "snapshot", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
@@ -145,6 +167,7 @@ class Reply(_message.Message):
     IDS_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    LINKS_VERSION_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
@@ -155,10 +178,11 @@ class Reply(_message.Message):
     id: int
     ids: IdPage
     links: LinkPage
+    links_version: LinksVersion
     problem: _graph_pb2.Problem
     snapshot: int
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ["begin", "commit", "edits", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]

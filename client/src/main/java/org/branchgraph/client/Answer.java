@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.IdPage;
+import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Stretch;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,11 @@ final class Answer {
     static final Links NONE = new Links(List.of(), ByteString.EMPTY);
   }
 
-  /** An entity, if it exists, and the first page of its links, if they were asked for. */
-  record Found(@Nullable Entity entity, Links links) {}
+  /** What differs from the links that the request named as held. */
+  record Changes(List<Link> set, List<Link> removed) {}
+
+  /** An entity, if it exists. If its links were asked for, their first page or else changes. */
+  record Found(@Nullable Entity entity, Links links, @Nullable Changes changes) {}
 
   long id;
   long snapshot;
@@ -28,6 +32,7 @@ final class Answer {
   List<Found> found = List.of();
   ByteString scanCursor = ByteString.EMPTY;
   Links links = Links.NONE;
+  @Nullable LinksVersion linksVersion;
   IdPage ids = IdPage.getDefaultInstance();
 
   long stamp() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.IdPage;
+import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Stretch;
 import org.branchgraph.api.Value;
@@ -107,6 +108,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 9 << 3 | SIZED ->
             answer.stretches = with(answer.stretches, generated(Stretch.parser()));
         case 10 << 3 | NUMBER -> answer.betterLane = in.readUInt32();
+        case 11 << 3 | SIZED -> answer.linksVersion = generated(LinksVersion.parser());
         default -> in.skipField(tag);
       }
     }
@@ -129,16 +131,18 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
   private Answer.Found found() throws IOException {
     Entity entity = null;
     Answer.Links links = Answer.Links.NONE;
+    Answer.Changes changes = null;
     int outer = enter();
     for (int tag; (tag = in.readTag()) != 0; ) {
       switch (tag) {
         case 1 << 3 | SIZED -> entity = entity();
         case 2 << 3 | SIZED -> links = linkPage();
+        case 3 << 3 | SIZED -> changes = linkChanges();
         default -> in.skipField(tag);
       }
     }
     in.popLimit(outer);
-    return new Answer.Found(entity, links);
+    return new Answer.Found(entity, links, changes);
   }
 
   private Entity entity() throws IOException {
@@ -173,6 +177,21 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
     }
     in.popLimit(outer);
     return new Answer.Links(links, cursor);
+  }
+
+  private Answer.Changes linkChanges() throws IOException {
+    List<Link> set = List.of();
+    List<Link> removed = List.of();
+    int outer = enter();
+    for (int tag; (tag = in.readTag()) != 0; ) {
+      switch (tag) {
+        case 1 << 3 | SIZED -> set = with(set, link());
+        case 2 << 3 | SIZED -> removed = with(removed, link());
+        default -> in.skipField(tag);
+      }
+    }
+    in.popLimit(outer);
+    return new Answer.Changes(set, removed);
   }
 
   private Link link() throws IOException {

@@ -105,7 +105,9 @@ public final class Branch {
   public CompletableFuture<Optional<LinkedEntity>> readAsync(String id, boolean content) {
     var conversation =
         new Conversation(database, route, level(Isolation.WEAK).setSteady(true), false);
-    return Reads.once(conversation, Edits.id(id), content);
+    return conversation
+        .linkedReads(request -> conversation.exchange(List.of(), request), content)
+        .once(Edits.id(id), conversation::leave);
   }
 
   /** Forks a branch that holds every commit acknowledged so far. */

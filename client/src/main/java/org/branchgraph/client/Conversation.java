@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Committed;
@@ -49,6 +50,12 @@ final class Conversation {
   /** The stamp that it reads at, or 0 before the first reply. */
   long snapshot() {
     return snapshot;
+  }
+
+  /** Reads of its branch, by way of a function that calls {@link #exchange}. */
+  LinkedReads linkedReads(
+      Function<Request.Builder, CompletableFuture<Answer>> ask, boolean content) {
+    return new LinkedReads(ask, database.links(), route.branch, content);
   }
 
   /** Sends edits and then an operation. The previous exchange must be over. */

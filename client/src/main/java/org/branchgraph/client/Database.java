@@ -47,6 +47,7 @@ public final class Database implements AutoCloseable {
   private final AtomicInteger connections = new AtomicInteger();
   private final List<Nodes> pools;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+  private final LinkCache links = new LinkCache();
   private final long clientId = RANDOM.nextLong();
   private final AtomicLong sequence = new AtomicLong();
 
@@ -194,6 +195,10 @@ public final class Database implements AutoCloseable {
   private Attempts newAttempts(long nanos) {
     Nodes pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
     return new Attempts(pool, pools.get(0), System.nanoTime() + nanos);
+  }
+
+  LinkCache links() {
+    return links;
   }
 
   long nextSequence() {

@@ -46,7 +46,10 @@ final class Futures {
 
   /** Completes after a random wait that doubles with each earlier one, up to 128 ms. */
   static CompletableFuture<Boolean> backoff(int earlierWaits) {
-    long micros = ThreadLocalRandom.current().nextLong(1000L << Math.min(earlierWaits, 7));
+    return after(ThreadLocalRandom.current().nextLong(1000L << Math.min(earlierWaits, 7)));
+  }
+
+  static CompletableFuture<Boolean> after(long micros) {
     var waited = new CompletableFuture<Boolean>();
     // Off the JDK's one timer thread, since users' callbacks may follow.
     CompletableFuture.delayedExecutor(micros, TimeUnit.MICROSECONDS, RETRIES)

@@ -1,7 +1,6 @@
 package org.branchgraph.client;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,31 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction's reads, as requests and pages of replies. */
 final class Reads {
-  private static final int IDS_PER_REQUEST = 5_000;
+  static final int IDS_PER_REQUEST = 5_000;
 
   private final Function<Request.Builder, CompletableFuture<Answer>> ask;
 
   Reads(Function<Request.Builder, CompletableFuture<Answer>> ask) {
     this.ask = ask;
-  }
-
-  /** Reads an entity and all its links, in a transaction that does nothing else. */
-  static CompletableFuture<Optional<LinkedEntity>> once(
-      Conversation conversation, String id, boolean content) {
-    var get = Get.newBuilder().addIds(id).setContent(content).setLinks(true);
-    return conversation
-        .exchange(List.of(), Request.newBuilder().setGet(get).setLast(true))
-        .thenCompose(
-            answer -> {
-              Found found = answer.found.get(0);
-              if (found.links().cursor().isEmpty()) {
-                return CompletableFuture.completedFuture(linked(found, found.links().links()));
-              }
-              // The node keeps the transaction open while there is more to fetch.
-              return new Reads(request -> conversation.exchange(List.of(), request))
-                  .withAllLinks(found)
-                  .whenComplete((linked, error) -> conversation.leave());
-            });
   }
 
   CompletableFuture<Page<Found>> get(List<String> ids, boolean content, boolean links) {
@@ -57,22 +37,6 @@ final class Reads {
 
   static Optional<Entity> entity(Found found) {
     return Optional.ofNullable(found.entity());
-  }
-
-  private static Optional<LinkedEntity> linked(Found found, List<Link> links) {
-    return entity(found).map(entity -> new LinkedEntity(entity, links));
-  }
-
-  /** Fetches the links that did not fit beside their entities. */
-  CompletableFuture<List<Optional<LinkedEntity>>> withAllLinks(List<Found> found) {
-    List<CompletableFuture<Optional<LinkedEntity>>> each = new ArrayList<>(found.size());
-    found.forEach(one -> each.add(withAllLinks(one)));
-    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> each.stream().map(CompletableFuture::join).toList());
-  }
-
-  private CompletableFuture<Optional<LinkedEntity>> withAllLinks(Found found) {
-    return linksOf(found).all().thenApply(links -> linked(found, links));
   }
 
   Page<Link> linksOf(Found found) {

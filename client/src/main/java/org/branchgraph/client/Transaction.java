@@ -65,10 +65,7 @@ public final class Transaction implements AutoCloseable {
 
   public CompletableFuture<List<Optional<LinkedEntity>>> getLinkedAsync(
       List<String> ids, boolean content) {
-    return reads
-        .get(checked(ids), content, true)
-        .thenCompose(Page::all)
-        .thenCompose(reads::withAllLinks);
+    return conversation.linkedReads(this::ask, content).get(checked(ids)).thenCompose(Page::all);
   }
 
   /**

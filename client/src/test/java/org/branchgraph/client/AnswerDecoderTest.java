@@ -77,8 +77,8 @@ class AnswerDecoderTest {
 
     assertThat(answers.all.get(0).found)
         .containsExactly(
-            new Answer.Found(Entity.of(entity.build()), links),
-            new Answer.Found(null, Answer.Links.NONE));
+            new Answer.Found(Entity.of(entity.build()), links, null),
+            new Answer.Found(null, Answer.Links.NONE, null));
     assertThat(answers.all.get(0).scanCursor).isEqualTo(CURSOR);
     assertThat(answers.all.get(1).links).isEqualTo(links);
   }

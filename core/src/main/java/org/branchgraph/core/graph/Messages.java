@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.LinkChanges;
 import org.branchgraph.api.LinkPage;
 import org.branchgraph.api.Prop;
 
@@ -40,9 +42,18 @@ public final class Messages {
   /** An {@link Entities}, from a page for each. */
   public static ByteString entities(
       List<Page> pages, boolean content, boolean links, ByteString cursor) {
+    return entities(pages, content, links, index -> false, cursor);
+  }
+
+  /**
+   * @param changed the indexes of the pages whose links, tombstones too, are {@link LinkChanges}
+   */
+  public static ByteString entities(
+      List<Page> pages, boolean content, boolean links, IntPredicate changed, ByteString cursor) {
     Messages messages = new Messages(pages, cursor);
     Encoder out = messages.out;
-    for (Page page : pages) {
+    for (int i = 0; i < pages.size(); i++) {
+      Page page = pages.get(i);
       int found = out.open(Entities.FOUND_FIELD_NUMBER);
       if (exists(page)) {
         PageCursor records = PageCursor.of(page);
@@ -50,7 +61,8 @@ public final class Messages {
         messages.writeEntity(records, content);
         out.close(entity);
         if (links) {
-          int linkPage = out.open(Found.LINKS_FIELD_NUMBER);
+          int linkPage =
+              out.open(changed.test(i) ? Found.CHANGES_FIELD_NUMBER : Found.LINKS_FIELD_NUMBER);
           messages.writeLinks(records, Part.OUT, page.getResume());
           out.close(linkPage);
         }
@@ -141,6 +153,7 @@ public final class Messages {
     return unsigned == 0xEE || unsigned == 0xEF ? unsigned + 0x10 : unsigned;
   }
 
+  /** Also writes {@link LinkChanges}, which number their live links as a page does. */
   private void writeLinks(PageCursor record, Part direction, ByteString cursor) {
     byte[] array = record.array;
     boolean outgoing = direction == Part.OUT;
@@ -156,7 +169,7 @@ public final class Messages {
       int far = typeEnd + Short.BYTES;
       int key = farEnd + Short.BYTES;
       out.header(
-          LinkPage.LINKS_FIELD_NUMBER,
+          record.isLive() ? LinkPage.LINKS_FIELD_NUMBER : LinkChanges.REMOVED_FIELD_NUMBER,
           Encoder.sizeOf(part - own)
               + Encoder.sizeOf(typeEnd - type)
               + Encoder.sizeOf(farEnd - far)

@@ -68,6 +68,11 @@ public final class Spans {
     return Span.newBuilder().setFrom(from).setTo(to).build();
   }
 
+  /** For a read of what one layer has written in the span above the stamp. */
+  public static Span since(Span span, long stamp) {
+    return span.toBuilder().setSince(stamp).build();
+  }
+
   /** What is left of the span after the page, if anything. */
   public static @Nullable Span after(Span span, Page page) {
     return page.getResume().isEmpty() ? null : between(page.getResume(), span.getTo());

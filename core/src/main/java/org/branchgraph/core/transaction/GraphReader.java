@@ -4,8 +4,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.branchgraph.api.Get;
+import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.ListLinks;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Scan;
@@ -21,6 +24,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a user's reads of entities and links from a transaction's records. */
 final class GraphReader {
@@ -29,52 +33,127 @@ final class GraphReader {
   private static final int ENTITY_RECORDS_MIN = 256;
   private static final int REPLY_BYTES = 2 << 20;
 
+  /** A client has no use for the version of a shorter entity. */
+  private static final int KEPT_RECORDS_MIN = 64;
+
   /** Above the longest key, which has four names. */
   private static final int CURSOR_BYTES_MAX = 5 * Limits.NAME_BYTES_MAX;
 
+  private final Gateway gateway;
   private final Transaction transaction;
   private final Rescues rescues;
 
   GraphReader(Gateway gateway, Transaction transaction) {
+    this.gateway = gateway;
     this.transaction = transaction;
     rescues = new Rescues(gateway, transaction);
   }
 
   Answer get(Get get) {
-    List<Page> pages = entityPages(get.getIdsList(), get.getLinks(), get.getContent());
+    if (get.getHeldCount() != 0 && get.getHeldCount() != get.getIdsCount()) {
+      throw INVALID_ARGUMENT.because("give a held version for each id, or for none");
+    }
+    HeldLinks held =
+        get.getLinks() && get.getHeldCount() > 0 ? HeldLinks.of(gateway, transaction) : null;
+    BitSet changed = new BitSet(0);
+    List<Page> pages =
+        held == null
+            ? entityPages(get.getIdsList(), get.getLinks(), get.getContent())
+            : pagesOrChanges(get, held, changed);
     boolean complete = pages.size() == get.getIdsCount();
-    for (Page page : pages) {
-      complete &= !get.getLinks() || page.getResume().isEmpty() || !Messages.exists(page);
+    boolean worthKeeping = !changed.isEmpty();
+    for (int i = 0; i < pages.size() && get.getLinks(); i++) {
+      Page page = pages.get(i);
+      complete &= page.getResume().isEmpty() || !Messages.exists(page);
+      worthKeeping |= page.getCount() >= KEPT_RECORDS_MIN || !page.getResume().isEmpty();
     }
     ByteString entities =
-        Messages.entities(pages, get.getContent(), get.getLinks(), ByteString.EMPTY);
-    return new Answer(Reply.ENTITIES_FIELD_NUMBER, entities, complete);
+        Messages.entities(pages, get.getContent(), get.getLinks(), changed::get, ByteString.EMPTY);
+    return new Answer(
+        Reply.ENTITIES_FIELD_NUMBER, entities, complete, worthKeeping ? version() : null);
+  }
+
+  private @Nullable LinksVersion version() {
+    HeldLinks held = HeldLinks.of(gateway, transaction);
+    return held == null ? null : held.version();
   }
 
   /** The records of as many of the first entities as fit in a reply, and of one at least. */
   private List<Page> entityPages(List<String> ids, boolean links, boolean content) {
-    List<Span> spans = new ArrayList<>(Math.min(ids.size(), RecordSource.SPANS_PER_READ));
-    for (String id : ids) {
-      Limits.checkId(id);
-      if (spans.size() < RecordSource.SPANS_PER_READ) {
-        spans.add(Spans.entity(id, Part.HEADER, links ? Part.OUT : Part.CONDEMNED));
-      }
-    }
+    List<Span> spans = entitySpans(ids, index -> links);
     if (spans.isEmpty()) {
       transaction.fixSnapshot();
       return List.of();
     }
-    int limit = Math.max(ENTITY_RECORDS_MIN, PAGE_RECORDS / spans.size());
-    RecordSource source = wanted -> transaction.read(wanted, limit, content);
-    List<Page> pages = source.readLeading(spans, Part.OUT);
-    while (!rescues.rescue(pages)) {
-      pages = source.readLeading(spans, Part.OUT);
-    }
+    RecordSource source = wanted -> transaction.read(wanted, limitFor(spans), content);
+    List<Page> pages = rescued(source.readLeading(spans, Part.OUT), source, spans);
     int fitting = 0;
     for (long bytes = 0; fitting < pages.size() && bytes < REPLY_BYTES; fitting++) {
       bytes += pages.get(fitting).getRecords().size();
     }
     return fitting == pages.size() ? pages : pages.subList(0, fitting);
+  }
+
+  /** As {@link #entityPages}, but where it can with only the changes to links; it marks those. */
+  private List<Page> pagesOrChanges(Get get, HeldLinks held, BitSet changed) {
+    BitSet known = new BitSet();
+    for (int i = 0; i < Math.min(get.getIdsCount(), RecordSource.SPANS_PER_READ); i++) {
+      known.set(i, held.knows(get.getHeld(i)));
+    }
+    List<Span> spans = entitySpans(get.getIdsList(), index -> !known.get(index));
+    List<Span> recent = new ArrayList<>(known.cardinality());
+    known.stream().forEach(i -> recent.add(HeldLinks.recent(get.getIds(i), get.getHeld(i))));
+    List<Page> first = held.read(spans, recent, limitFor(spans), get.getContent());
+    RecordSource source = wanted -> transaction.read(wanted, limitFor(spans), get.getContent());
+    List<Page> leading = source.extend(spans, first.subList(0, spans.size()), Part.OUT);
+
+    List<Page> pages = new ArrayList<>(leading.size());
+    int next = 0;
+    long bytes = 0;
+    for (Page page : rescued(leading, source, spans)) {
+      int index = pages.size();
+      if (known.get(index) && Messages.exists(page)) {
+        Page changes =
+            held.changes(recent.get(next), first.get(spans.size() + next), get.getHeld(index));
+        changed.set(index, changes != null);
+        page =
+            changes != null
+                ? Pages.join(page, changes)
+                : entityPages(List.of(get.getIds(index)), true, get.getContent()).getFirst();
+      }
+      next += known.get(index) ? 1 : 0;
+      pages.add(page);
+      bytes += page.getRecords().size();
+      if (bytes >= REPLY_BYTES) {
+        break;
+      }
+    }
+    return pages;
+  }
+
+  private static List<Span> entitySpans(List<String> ids, IntPredicate withLinks) {
+    List<Span> spans = new ArrayList<>(Math.min(ids.size(), RecordSource.SPANS_PER_READ));
+    for (String id : ids) {
+      Limits.checkId(id);
+      if (spans.size() < RecordSource.SPANS_PER_READ) {
+        Part last = withLinks.test(spans.size()) ? Part.OUT : Part.CONDEMNED;
+        spans.add(Spans.entity(id, Part.HEADER, last));
+      }
+    }
+    return spans;
+  }
+
+  private static int limitFor(List<Span> spans) {
+    return Math.max(ENTITY_RECORDS_MIN, PAGE_RECORDS / spans.size());
+  }
+
+  /** The leading pages of the spans, read again for as long as the collector came first. */
+  private List<Page> rescued(List<Page> leading, RecordSource source, List<Span> spans) {
+    List<Page> pages = leading;
+    while (!rescues.rescue(pages)) {
+      pages = source.readLeading(spans, Part.OUT);
+    }
+    return pages;
   }
 
   Answer links(ListLinks list) {
@@ -87,7 +166,9 @@ final class GraphReader {
         linkPages(List.of(from(list.getCursor(), all)), list.getIncoming(), limit).getFirst();
     Page cut = Pages.cut(page, limit);
     ByteString links = Messages.links(cut, list.getIncoming() ? Part.IN : Part.OUT);
-    return new Answer(Reply.LINKS_FIELD_NUMBER, links, cut.getResume().isEmpty());
+    boolean continues = !list.getIncoming() && !list.hasType() && !list.getCursor().isEmpty();
+    return new Answer(
+        Reply.LINKS_FIELD_NUMBER, links, cut.getResume().isEmpty(), continues ? version() : null);
   }
 
   /** A page of links for each span, without those from entities that the collector has taken. */
@@ -141,7 +222,7 @@ final class GraphReader {
         found.size() < ids.size() ? headers.get(found.size()) : nextHeader(page.getResume());
     List<Page> existing = found.stream().filter(Messages::exists).toList();
     ByteString entities = Messages.entities(existing, false, false, cursor);
-    return new Answer(Reply.ENTITIES_FIELD_NUMBER, entities, cursor.isEmpty());
+    return new Answer(Reply.ENTITIES_FIELD_NUMBER, entities, cursor.isEmpty(), null);
   }
 
   /** Leaps over the rest of an entity, which may be a hub. */

@@ -23,7 +23,11 @@ interface RecordSource {
    * reached the given part.
    */
   default List<Page> readLeading(List<Span> spans, Part farEnough) {
-    List<Page> pages = read(spans.subList(0, Math.min(spans.size(), SPANS_PER_READ)));
+    return extend(spans, read(spans.subList(0, Math.min(spans.size(), SPANS_PER_READ))), farEnough);
+  }
+
+  /** As {@link #readLeading}, given the spans' first pages. */
+  default List<Page> extend(List<Span> spans, List<Page> pages, Part farEnough) {
     List<Page> leading = new ArrayList<>(pages.size());
     for (Page page : pages) {
       Span span = spans.get(leading.size());

@@ -251,6 +251,13 @@ public final class Transaction {
     return Math.max(branch().getForkedAt(), Math.max(begin.getAfter(), begin.getOwnLast()));
   }
 
+  /** The snapshot, if it is a weak one and reads show it with nothing added or hidden. */
+  @Nullable WeakSnapshot plainWeakSnapshot() {
+    return snapshot instanceof WeakSnapshot weak && steps.isEmpty() && swept.isEmpty()
+        ? weak
+        : null;
+  }
+
   /** Reads without moving the snapshot, or counting at the commit. */
   List<Page> readAtSnapshot(List<Span> spans) {
     return snapshot instanceof StrongSnapshot

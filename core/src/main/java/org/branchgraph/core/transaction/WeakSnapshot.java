@@ -3,6 +3,7 @@ package org.branchgraph.core.transaction;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.catalog.Branch;
@@ -17,6 +18,7 @@ import org.branchgraph.core.shard.ReadReply;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.view.InheritedRead;
 import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recent stamp that a nearby replica can serve. If no replica within reach can, it drops back to
@@ -31,6 +33,9 @@ final class WeakSnapshot implements Snapshot {
 
   /** Long enough for a failover, after which the client's own commits can be read again. */
   private static final long PATIENCE_MILLIS = 3000;
+
+  /** Looking ahead only saves work, so it does not wait for a failover. */
+  private static final long LOOK_AHEAD_MILLIS = 100;
 
   private final BranchReader layers;
   private final Gateway gateway;
@@ -54,12 +59,71 @@ final class WeakSnapshot implements Snapshot {
   @Override
   public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
     InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
+    return inherited.under(readOwn(spans, limit, content, deadline).getPagesList());
+  }
+
+  /**
+   * As {@link #read}, and in the same request the branch's own layer alone, tombstones included.
+   * Those pages come last, and make no progress if pruning may have left them incomplete.
+   *
+   * @param recent spans that each have their {@code since}
+   */
+  List<Page> readWithRecent(
+      List<Span> spans, List<Span> recent, int limit, boolean content, Deadline deadline) {
+    InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
+    List<Span> all = new ArrayList<>(spans);
+    all.addAll(recent);
+    ReadReply reply = readOwn(all, limit, content, deadline);
+    List<Page> pages = new ArrayList<>(all.size());
+    pages.addAll(inherited.under(reply.getPagesList().subList(0, spans.size())));
+    for (Span span : recent) {
+      pages.add(
+          span.getSince() < reply.getHorizon()
+              ? Page.newBuilder().setResume(span.getFrom()).build()
+              : reply.getPages(pages.size()));
+    }
+    return pages;
+  }
+
+  /**
+   * What the branch has written in the span after the snapshot and up to a later stamp; null if
+   * that is much, or cannot be learned at once.
+   */
+  @Nullable Page writtenUntil(long later, Span span, int limit, Deadline deadline) {
+    if (droppedBack) {
+      return null;
+    }
+    ReadRequest request = layers.own(later, List.of(span), limit, false).setSince(stamp).build();
+    try {
+      long patience = Math.min(LOOK_AHEAD_MILLIS, deadline.millisLeft() / 2);
+      ReadReply reply = gateway.reader().readLayerIfReachable(request, deadline.within(patience));
+      Page written = reply.getPages(0);
+      return written.getResume().isEmpty() && reply.getHorizon() <= stamp ? written : null;
+    } catch (Failure failure) {
+      if (!failure.isTransient()) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  /** All that was read is the same at every stamp from this one up to the snapshot. */
+  long unchangedSince() {
+    return Math.min(lowest, stamp);
+  }
+
+  /** Counts as read what the client has from elsewhere, and holds only from this stamp on. */
+  void relyOn(long since) {
+    lowest = Math.max(lowest, Math.min(since, stamp));
+  }
+
+  private ReadReply readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
     ReadRequest.Builder request = layers.own(stamp, spans, limit, content);
     ReadReply reply = null;
     for (int tries = 0; reply == null; tries++) {
       long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
       try {
-        reply = readOwn(request, deadline.within(patience));
+        reply = ask(request, deadline.within(patience));
       } catch (Failure failure) {
         if (failure.kind() == EXPIRED && droppedBack) {
           throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");
@@ -71,14 +135,15 @@ final class WeakSnapshot implements Snapshot {
       }
     }
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
-    lowest = Math.max(lowest, Math.min(stamp, gateway.catalog().view().horizon()));
+    long horizon = Math.max(reply.getHorizon(), gateway.catalog().view().horizon());
+    lowest = Math.max(lowest, Math.min(stamp, horizon));
     for (Page page : reply.getPagesList()) {
       lowest = Math.max(lowest, Pages.newest(page));
     }
-    return inherited.under(reply.getPagesList());
+    return reply;
   }
 
-  private ReadReply readOwn(ReadRequest.Builder request, Deadline deadline) {
+  private ReadReply ask(ReadRequest.Builder request, Deadline deadline) {
     long beforeMerge = layers.branch().getReadableUntil();
     if (stamp == 0
         && beforeMerge != 0
@@ -142,7 +207,7 @@ final class WeakSnapshot implements Snapshot {
   }
 
   /** Below this, a replica may not have all that a restored branch started with. */
-  private static long firstStamp(Branch branch) {
+  static long firstStamp(Branch branch) {
     return Math.max(branch.getForkedAt(), branch.getSettledAt());
   }
 }
