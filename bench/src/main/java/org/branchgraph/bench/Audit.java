@@ -16,6 +16,7 @@ import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.ExpiredException;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Link;
 import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.UnavailableException;
@@ -29,6 +30,8 @@ final class Audit {
   private static final long SAMPLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final Duration LAG_POLL = Duration.ofMillis(25);
   private static final long LAG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long LISTING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int LONG_LIST_LINKS = 64;
   private static final int SAMPLES_AT_ONCE = 256;
   private static final int KEPT_MAX = 5_000;
 
@@ -38,6 +41,7 @@ final class Audit {
   private final Scenarios scenarios;
   private final Findings findings;
   private final AtomicLong nextSampleAt = new AtomicLong(System.nanoTime());
+  private final AtomicLong nextListingAt = new AtomicLong(System.nanoTime());
   private final Semaphore room = new Semaphore(SAMPLES_AT_ONCE);
   private final List<Sample> lasting = new ArrayList<>();
   private final Queue<Runnable> unresolved = new ConcurrentLinkedQueue<>();
@@ -55,26 +59,57 @@ final class Audit {
   /** Follows this commit if it is time for a sample. Never blocks. */
   boolean sample(Scenario scenario, long stamp, WeakEdits.@Nullable Trace trace, Tally tally) {
     long now = System.nanoTime();
-    long next = nextSampleAt.get();
-    if (now < next
-        || !nextSampleAt.compareAndSet(next, now + SAMPLE_GAP_NANOS)
-        || !room.tryAcquire()) {
+    return sampleIfDue(
+        nextSampleAt,
+        SAMPLE_GAP_NANOS,
+        "reading an edit back",
+        () -> {
+          if (trace != null) {
+            keep(new Sample(scenario, stamp, trace));
+          }
+          timeLag(scenario, stamp, now, tally);
+          if (trace != null) {
+            readBackAtStamp(new Sample(scenario, stamp, trace));
+          }
+        });
+  }
+
+  /**
+   * If it is time for a sample, compares an entity's links as the client keeps them with a fresh
+   * listing in the same snapshot. Never blocks.
+   */
+  void sampleLinks(Branch branch, String id, int links) {
+    if (links >= LONG_LIST_LINKS) {
+      sampleIfDue(
+          nextListingAt, LISTING_GAP_NANOS, "listing links", () -> compareLinks(branch, id));
+    }
+  }
+
+  private void compareLinks(Branch branch, String id) {
+    try (Transaction tx = branch.transaction(Isolation.WEAK)) {
+      List<Link> kept = tx.getLinked(List.of(id), false).getFirst().orElseThrow().links();
+      if (!kept.equals(tx.linksFrom(id).toList())) {
+        findings.add(
+            "the links of %s on %s differ from their listing at %d"
+                .formatted(id, branch, tx.snapshot()));
+      }
+    }
+  }
+
+  private boolean sampleIfDue(AtomicLong dueAt, long gapNanos, String work, Runnable check) {
+    long now = System.nanoTime();
+    long due = dueAt.get();
+    if (now < due || !dueAt.compareAndSet(due, now + gapNanos) || !room.tryAcquire()) {
       return false;
     }
     Thread.startVirtualThread(
         () -> {
           try {
-            if (trace != null) {
-              keep(new Sample(scenario, stamp, trace));
-            }
-            timeLag(scenario, stamp, now, tally);
-            if (trace != null) {
-              readBackAtStamp(new Sample(scenario, stamp, trace));
-            }
+            check.run();
           } catch (ExpiredException tooLate) {
             // A stall outlasted a short retention; what lasts is still read back at the end.
           } catch (RuntimeException e) {
-            judge("reading an edit back", e);
+            judge(work, e);
           } finally {
             room.release();
           }

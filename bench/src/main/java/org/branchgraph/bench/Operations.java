@@ -90,6 +90,7 @@ final class Operations {
           if (end(Kind.WEAK_READ, due, error) && tally.covers(due)) {
             tally.add(Sum.LINK_READS, 1);
             tally.add(Sum.LINKS_READ, count);
+            audit.sampleLinks(scenario.branch(), id, count);
           }
           return true;
         });
