@@ -31,7 +31,7 @@ final class StatusCommand extends ClientCommand {
   }
 
   private String summary(ClusterStatus status) {
-    StringBuilder text = new StringBuilder(status.getHealthy() ? "Healthy" : "NOT HEALTHY");
+    StringBuilder text = new StringBuilder(verdict(status));
     text.append(
         ": %s, %s of %s, %s, retention %s, lag %d ms\n"
             .formatted(
@@ -49,6 +49,14 @@ final class StatusCommand extends ClientCommand {
       text.append("  ! and %d more; see --all\n".formatted(problems.size() - rowsMax()));
     }
     return text.toString();
+  }
+
+  private static String verdict(ClusterStatus status) {
+    if (!status.getHealthy()) {
+      return "NOT HEALTHY";
+    }
+    int problems = status.getProblemsCount();
+    return problems == 0 ? "Healthy" : "Healthy, with " + Words.count(problems, "problem");
   }
 
   private String nodes(ClusterStatus status) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.core.cluster.NodeSettings;
@@ -107,6 +108,11 @@ public final class SimCluster {
         .partition(
             side.stream().map(SimNode::address).toList(),
             nodes.stream().filter(node -> !side.contains(node)).map(SimNode::address).toList());
+  }
+
+  public void retire(SimNode node) {
+    RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).build();
+    client().call(ClusterGrpc.getRetireNodeMethod(), request);
   }
 
   public ClusterStatus status() {

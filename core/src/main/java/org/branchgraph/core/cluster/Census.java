@@ -1,12 +1,12 @@
 package org.branchgraph.core.cluster;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
@@ -91,7 +91,7 @@ final class Census {
   final Rules rules;
   private final Map<String, NodeReport> reports = new HashMap<>();
   private final Map<Integer, Group> groups = new LinkedHashMap<>();
-  private final Set<String> used = new HashSet<>();
+  private final ListMultimap<String, Group> hosted = ArrayListMultimap.create();
 
   Census(CatalogView view, List<NodeReport> answers) {
     this.view = view;
@@ -99,7 +99,7 @@ final class Census {
     for (Shard row : Groups.all(view)) {
       Group group = new Group(row, Changes.of(view, row.getId()));
       groups.put(row.getId(), group);
-      Changes.running(row, group.change).forEach(member -> used.add(member.getNode()));
+      Changes.running(row, group.change).forEach(member -> hosted.put(member.getNode(), group));
     }
     answers.forEach(this::add);
   }
@@ -148,7 +148,12 @@ final class Census {
     return reports.get(node);
   }
 
+  /** With those that it is joining or leaving. */
+  List<Group> groupsOn(NodeRow node) {
+    return hosted.get(node.getAddress());
+  }
+
   boolean isRetired(NodeRow node) {
-    return node.getRetiring() && !used.contains(node.getAddress());
+    return node.getRetiring() && groupsOn(node).isEmpty();
   }
 }

@@ -49,6 +49,7 @@ public final class Membership {
   private final TimeKeeper timeKeeper;
   private final Hosting hosting;
   private final Survey survey;
+  private final Waits waits;
   private final Duties duties;
   private Supplier<Timings> timings = Timings::getDefaultInstance;
   private volatile boolean joined;
@@ -69,6 +70,7 @@ public final class Membership {
     timeKeeper = new TimeKeeper(parts);
     hosting = new Hosting(parts, this::siteOf);
     survey = new Survey(rpc, parts.catalog());
+    waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
     rpc.serve(Survey.REPORT, (slot, request) -> report(request));
@@ -137,6 +139,7 @@ public final class Membership {
     }
     timeKeeper.start(hosting::start);
     movers.forEach(Mover::start);
+    waits.start();
     joined = true;
     LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
   }
@@ -161,7 +164,7 @@ public final class Membership {
 
   /** The state of the cluster now, for a fiber of any lane. */
   ClusterStatus status(Lane caller) {
-    return caller.on(lane, () -> StatusReport.of(survey.census(), parts.clock().now())).await();
+    return caller.on(lane, () -> StatusReport.of(survey.census(), waits, parts.clock().now())).await();
   }
 
   private Willingness willLead() {

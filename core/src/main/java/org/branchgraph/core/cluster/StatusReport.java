@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,16 +22,18 @@ final class StatusReport {
   private static final long LAG_WARNING_MILLIS = 5000;
 
   private final Census census;
+  private final Waits waits;
   private final Map<String, NodeStatus.Builder> nodes = new LinkedHashMap<>();
   private final Timings.Builder timings = Timings.newBuilder();
   private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
 
-  private StatusReport(Census census) {
+  private StatusReport(Census census, Waits waits) {
     this.census = census;
+    this.waits = waits;
   }
 
-  static ClusterStatus of(Census census, long now) {
-    return new StatusReport(census).build(now);
+  static ClusterStatus of(Census census, Waits waits, long now) {
+    return new StatusReport(census, waits).build(now);
   }
 
   private ClusterStatus build(long now) {
@@ -138,9 +141,34 @@ final class StatusReport {
         shard -> !shard.getLeader().isEmpty() && shard.getBehindCount() > 0);
     shardProblem(
         "Weak reads may lag by more than 5 s", shard -> shard.getLagMillis() > LAG_WARNING_MILLIS);
+    addProblem("A move or split is overdue", overdueChanges());
+    addProblem("A retirement is overdue", overdueRetirements());
     nodeProblem(
         "The machine's clock was more than a second off at start-up; the cluster's is used instead",
         node -> Math.abs(node.getClockOffsetMillis()) > CLOCK_WARNING_MILLIS);
+  }
+
+  private List<String> overdueChanges() {
+    List<String> overdue = new ArrayList<>();
+    for (Census.Group group : census.groups()) {
+      long minutes = waits.minutesIfOverdue(group);
+      if (group.change != null && minutes > 0) {
+        overdue.add(
+            "%s (%s for %d min)".formatted(Groups.name(group.id()), describe(group.change), minutes));
+      }
+    }
+    return overdue;
+  }
+
+  private List<String> overdueRetirements() {
+    List<String> overdue = new ArrayList<>();
+    for (NodeRow node : census.nodes()) {
+      long minutes = waits.minutesIfOverdue(census, node);
+      if (minutes > 0) {
+        overdue.add("%s (no replica has left for %d min)".formatted(node.getName(), minutes));
+      }
+    }
+    return overdue;
   }
 
   private void shardProblem(String problem, Predicate<ShardStatus> has) {

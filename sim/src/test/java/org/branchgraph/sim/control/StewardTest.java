@@ -18,7 +18,6 @@ import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.NodeStatus;
-import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.Catalog;
@@ -40,11 +39,6 @@ import org.junit.jupiter.api.Test;
 class StewardTest {
   private static Writer trickle(SimCluster cluster) {
     return new Writer(cluster, cluster.client().branch("main"), 2, 200);
-  }
-
-  private static void retire(SimCluster cluster, SimNode node) {
-    RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).build();
-    cluster.client().call(ClusterGrpc.getRetireNodeMethod(), request);
   }
 
   @Test
@@ -93,7 +87,7 @@ class StewardTest {
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
           Writer writer = trickle(cluster);
-          assertRefused(ErrorCode.INVALID_ARGUMENT, () -> retire(cluster, cluster.node(0)));
+          assertRefused(ErrorCode.INVALID_ARGUMENT, () -> cluster.retire(cluster.node(0)));
 
           IntStream.range(3, 12).forEach(unused -> cluster.addNode());
           awaitSettled(
@@ -103,7 +97,7 @@ class StewardTest {
                       && status.getNodesList().stream()
                           .allMatch(node -> node.getReplicas() >= 1 && node.getReplicas() <= 3));
           List<SimNode> leaving = cluster.nodes().subList(0, 6);
-          leaving.forEach(node -> retire(cluster, node));
+          leaving.forEach(cluster::retire);
           awaitSettled(
               cluster,
               status ->
