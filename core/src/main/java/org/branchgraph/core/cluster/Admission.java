@@ -45,6 +45,7 @@ final class Admission {
   private static final long GREET_MILLIS = 10_000;
   private static final long PAUSE_MILLIS = 100;
   private static final long REGISTER_MILLIS = 10_000;
+  private static final long SIGN_OFF_MILLIS = 3000;
   private static final long REMIND_MILLIS = 10_000;
 
   private record Greeter(NodeRow node, long clockOffset) {}
@@ -192,28 +193,50 @@ final class Admission {
     founded.complete(DONE);
   }
 
-  /** Whether the catalog knows this node with this very disk. */
+  /** Whether the catalog knows this node with this very disk, and cannot take it for stopped. */
   boolean isRegistered() {
     NodeRow known = catalog.view().get(Table.NODES, self.getAddress());
-    return known != null && known.getDisk() == self.getDisk();
+    return known != null
+        && known.getDisk() == self.getDisk()
+        && !known.getStopped()
+        && !isRetired();
+  }
+
+  boolean isRetired() {
+    NodeRow known = catalog.view().get(Table.NODES, self.getAddress());
+    return known != null && new Census(catalog.view(), List.of()).isRetired(known);
   }
 
   /** Brings this node's row up to date, however long that takes. */
   void register() {
-    while (!rowFor(catalog.view()).equals(catalog.view().get(Table.NODES, self.getAddress()))) {
-      Failure failure = lane.start(this::tryToRegister).settle();
-      if (failure != null) {
-        LOG.warn("Cannot join the cluster yet: {}", failure.getMessage());
-        lane.sleep(PAUSE_MILLIS);
-      }
+    for (Failure failure; (failure = lane.start(this::tryToRegister).settle()) != null; ) {
+      LOG.warn("Cannot report to the catalog yet: {}", failure.getMessage());
+      lane.sleep(PAUSE_MILLIS);
     }
+  }
+
+  /** For a retired node that has shown its last client out. The collector then passes it over. */
+  void signOff() {
+    // The next start must find it retired, so as to register before it serves.
+    Hosting.flush(lane, store);
+    catalog
+        .on(lane)
+        .change(
+            lane.deadline(SIGN_OFF_MILLIS),
+            update -> {
+              NodeRow row = Roster.row(update, self.getAddress());
+              Roster.put(update, row.toBuilder().setStopped(row.getRetiring()));
+            });
   }
 
   private void tryToRegister() {
     Catalog access = catalog.on(lane);
     Deadline deadline = lane.deadline(REGISTER_MILLIS);
-    access.refresh(deadline);
-    access.change(deadline, update -> Roster.put(update, rowFor(update).toBuilder()));
+    CatalogView view = access.refresh(deadline);
+    // Writing an unchanged row still stops a sign-off that is under way from the last life.
+    if (!isRegistered() || !rowFor(view).equals(view.get(Table.NODES, self.getAddress()))) {
+      access.change(deadline, update -> Roster.put(update, rowFor(update).toBuilder()));
+    }
   }
 
   private NodeRow rowFor(CatalogView view) {
@@ -224,6 +247,6 @@ final class Admission {
       row.setRetiring(row.getRetiring() && !row.getAbsent());
       row.setFirstIncarnation(row.getLastIncarnation() + 1).setAbsent(false);
     }
-    return row.clearZone().mergeFrom(self).build();
+    return row.clearZone().clearStopped().mergeFrom(self).build();
   }
 }

@@ -18,6 +18,7 @@ import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -126,15 +127,16 @@ public final class Membership {
     return duties;
   }
 
-  /** Runs in a fiber of the control lane. A node that has joined before needs no catalog for it. */
+  /** Runs in a fiber of the control lane. A node in service needs no catalog to start again. */
   public void join() {
     Delta charter = admission.findCluster();
     if (charter != null) {
       hosting.found(charter);
     }
     parts.catalog().startFeed();
+    boolean known = admission.isRegistered();
     Promise<Done> registered = lane.start(admission::register);
-    if (!admission.isRegistered()) {
+    if (!known) {
       registered.await();
     }
     timeKeeper.start(hosting::start);
@@ -162,9 +164,26 @@ public final class Membership {
         movers.stream().map(mover -> lane.on(mover.lane(), () -> mover.drain(millis))).toList());
   }
 
+  /**
+   * If the node has retired, has its clients shown out and then tells the catalog that it holds no
+   * transaction. Runs in a fiber of the control lane, and is the node's last act.
+   */
+  public void leaveIfRetired(Runnable showClientsOut) {
+    if (joined && admission.isRetired()) {
+      showClientsOut.run();
+      Failure failure = lane.start(admission::signOff).settle();
+      if (failure != null) {
+        LOG.warn(
+            "Collection will wait for this node as for a silent one: {}", failure.getMessage());
+      }
+    }
+  }
+
   /** The state of the cluster now, for a fiber of any lane. */
   ClusterStatus status(Lane caller) {
-    return caller.on(lane, () -> StatusReport.of(survey.census(), waits, parts.clock().now())).await();
+    return caller
+        .on(lane, () -> StatusReport.of(survey.census(), waits, parts.clock().now()))
+        .await();
   }
 
   private Willingness willLead() {

@@ -154,7 +154,8 @@ final class StatusReport {
       long minutes = waits.minutesIfOverdue(group);
       if (group.change != null && minutes > 0) {
         overdue.add(
-            "%s (%s for %d min)".formatted(Groups.name(group.id()), describe(group.change), minutes));
+            "%s (%s for %d min)"
+                .formatted(Groups.name(group.id()), describe(group.change), minutes));
       }
     }
     return overdue;

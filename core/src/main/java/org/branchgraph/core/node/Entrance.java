@@ -34,6 +34,7 @@ final class Entrance implements Frontend {
 
   private final Authenticator authenticator;
   private final Set<Visit> visits = new LinkedHashSet<>();
+  private boolean shut;
 
   private final class Visit implements Stream {
     final String token;
@@ -80,7 +81,11 @@ final class Entrance implements Frontend {
     if (!membership.hasJoined()) {
       throw UNAVAILABLE.because("this node has not joined its cluster yet");
     }
-    return authenticator.authenticate(token, deadline);
+    Caller caller = authenticator.authenticate(token, deadline);
+    if (shut) {
+      throw UNAVAILABLE.because("this node has retired and is stopping");
+    }
+    return caller;
   }
 
   @Override
@@ -114,6 +119,13 @@ final class Entrance implements Frontend {
     for (Deadline deadline = lane().deadline(millis); !gateway.isIdle() && !deadline.passed(); ) {
       lane().sleep(IDLE_CHECK_MILLIS);
     }
+    return DONE;
+  }
+
+  /** Ends all transactions, and lets nobody in again. Clients find out when the node has gone. */
+  Done shut() {
+    shut = true;
+    List.copyOf(visits).forEach(Visit::close);
     return DONE;
   }
 }

@@ -134,6 +134,8 @@ public final class Node {
             .toList();
     membership.drain(HAND_OVER_MILLIS);
     Promise.awaitAll(clients);
+    membership.leaveIfRetired(
+        () -> entrances.forEach(each -> control.on(each.lane(), each::shut).await()));
     return Done.DONE;
   }
 }

@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -270,6 +272,53 @@ class RevivalTest {
           tx.set("root", Map.of("saw", "a"));
           assertThat(ClientError.codeOf(tx::commit)).isIn(ErrorCode.UNAVAILABLE, ErrorCode.EXPIRED);
         });
+  }
+
+  @Test
+  void retiredNodeIsNotWaitedForWhileItIsStopped() {
+    Scene.play(
+        4,
+        SimSpec.of(4).withRetention(Scene.RETENTION_MILLIS),
+        scene -> {
+          SimNode retired = scene.world.pick(scene.cluster.nodes());
+          Scene others = scene.without(retired);
+          scene.cluster.retire(retired);
+          for (int seconds = 0; !isRetired(scene, retired); seconds++) {
+            assertThat(seconds).isLessThan(120);
+            scene.world.sleep(1000);
+          }
+          holdsBack(others, retired, "a");
+          scene.world.network().heal();
+          scene.world.sleep(5000);
+
+          retired.stop();
+          assertThat(others.collect().getDeferred()).isZero();
+          assertThat(entities(others.main)).isEmpty();
+
+          scene.cluster.isolate(List.of(retired));
+          retired.start();
+          scene.world.sleep(20_000);
+          assertThat(retired.isReady()).as("serving, though passed over").isFalse();
+          scene.world.network().heal();
+          scene.world.await("its return", 60_000, retired::isReady);
+          holdsBack(others, retired, "b");
+        });
+  }
+
+  private static boolean isRetired(Scene scene, SimNode node) {
+    return scene.cluster.status().getNodesList().stream()
+        .anyMatch(
+            each ->
+                each.getName().equals(node.name()) && each.getState() == NodeStatus.State.RETIRED);
+  }
+
+  /** Cuts the node off while it has a transaction open, which may have read the new garbage. */
+  private static void holdsBack(Scene others, SimNode node, String garbage) {
+    draw(others.main, garbage);
+    present(others.cluster.client(node).branch("main").weak(), "root");
+    others.cluster.isolate(List.of(node));
+    others.age();
+    assertThat(others.collect().getDeferred()).isOne();
   }
 
   private static Pass sweepChain(Scene scene, Runnable behindFence) {

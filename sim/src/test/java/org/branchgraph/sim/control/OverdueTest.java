@@ -59,10 +59,12 @@ class OverdueTest {
           cluster.retire(cluster.node(0));
 
           world.sleep(30_000);
-          assertThat(cluster.status().getProblemsList()).noneMatch(line -> line.contains("overdue"));
+          assertThat(cluster.status().getProblemsList())
+              .noneMatch(line -> line.contains("overdue"));
           world.sleep(120_000);
           assertThat(cluster.status().getProblemsList())
-              .contains("A retirement is overdue: " + leaving + " (no replica has left for 2 min).");
+              .contains(
+                  "A retirement is overdue: " + leaving + " (no replica has left for 2 min).");
 
           spare.start();
           ClusterStatus done =

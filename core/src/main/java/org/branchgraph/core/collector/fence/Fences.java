@@ -2,12 +2,15 @@ package org.branchgraph.core.collector.fence;
 
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
@@ -81,7 +84,7 @@ public final class Fences {
     long began = lane.nanos();
     long passedOver = gateway.clock().now() - PASS_OVER_MILLIS * Stamps.MILLISECOND;
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
-    for (String node : gateway.catalog().view().rows(Table.NODES, "").keySet()) {
+    for (String node : nodesWithClients()) {
       asked.put(node, ask(node, stamp, silentMillis(node, began)));
     }
     List<String> answered = new ArrayList<>();
@@ -99,6 +102,21 @@ public final class Fences {
     }
     heardNanos.keySet().retainAll(asked.keySet());
     return new Poll(stamp, combine(reports), answered, unheardSince);
+  }
+
+  /** A node that comes back clears its mark first, and then begins no transaction in the past. */
+  private Collection<String> nodesWithClients() {
+    Map<String, NodeRow> nodes = nodes();
+    if (nodes.values().stream().anyMatch(NodeRow::getStopped)) {
+      Deadline deadline = lane.deadline(ANSWER_MILLIS);
+      boolean current = lane.spawn(() -> gateway.catalog().refresh(deadline)).settle() == null;
+      nodes = Maps.filterValues(nodes(), node -> !(current && node.getStopped()));
+    }
+    return nodes.keySet();
+  }
+
+  private Map<String, NodeRow> nodes() {
+    return gateway.catalog().view().rows(Table.NODES, "");
   }
 
   private long silentMillis(String node, long nanos) {
