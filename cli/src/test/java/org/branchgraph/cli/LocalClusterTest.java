@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -96,6 +97,16 @@ class LocalClusterTest {
 
   @Test
   void theOnlyCopyStaysInPlaceThoughTheNodeIsNoLongerToldOfIt() throws Exception {
+    assertOnlyCopyStaysInPlace(argument -> !argument.matches("--(replicas|founders)=.*"), false);
+  }
+
+  @Test
+  void theOnlyCopyStaysInPlaceInAFolderOfTheFirstRelease() throws Exception {
+    assertOnlyCopyStaysInPlace(argument -> true, true);
+  }
+
+  private void assertOnlyCopyStaysInPlace(Predicate<String> keptArguments, boolean unmarked)
+      throws Exception {
     up("--port", port, "--nodes", 1);
     LocalCluster cluster = LocalCluster.open(dir);
     write(cluster);
@@ -104,10 +115,13 @@ class LocalClusterTest {
         Splitter.on('\0')
             .omitEmptyStrings()
             .splitToStream(Files.readString(Path.of("/proc/" + only.pid() + "/cmdline")))
-            .filter(argument -> !argument.matches("--(replicas|founders)=.*"))
+            .filter(keptArguments)
             .toList();
     only.stop();
     damage(only);
+    if (unmarked) {
+      Files.delete(only.dir().resolve("data/only-copy"));
+    }
 
     ProcessBuilder builder = new ProcessBuilder(command).redirectError(only.log().toFile());
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));

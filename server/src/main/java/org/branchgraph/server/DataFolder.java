@@ -92,8 +92,12 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** Noted outside the store, which may be what is damaged when it matters. */
-  void noteOnlyCopy() throws IOException {
-    Files.writeString(onlyCopyMark(), "", CREATE, WRITE, SYNC);
+  void noteReplicas(int replicas) throws IOException {
+    if (replicas == 1) {
+      Files.writeString(onlyCopyMark(), "", CREATE, WRITE, SYNC);
+    } else {
+      Files.deleteIfExists(onlyCopyMark());
+    }
     Disk.syncFolder(data());
   }
 

@@ -18,14 +18,9 @@ final class Emergencies implements RaftReplication.Alarms {
   private static final int HALTED = 70;
 
   private final DataFolder folder;
-  private final boolean hasPeers;
 
-  /**
-   * @param hasPeers by the options, which only a founder needs to be given
-   */
-  Emergencies(DataFolder folder, boolean hasPeers) {
+  Emergencies(DataFolder folder) {
     this.folder = folder;
-    this.hasPeers = hasPeers;
   }
 
   static boolean isDamage(Throwable error) {
@@ -35,7 +30,7 @@ final class Emergencies implements RaftReplication.Alarms {
 
   @Override
   public synchronized void outdated(String evidence) {
-    if (!hasPeers || folder.holdsOnlyCopy()) {
+    if (folder.holdsOnlyCopy()) {
       halt("The only copy of the data is damaged; restore a backup", new Error(evidence));
     }
     try {

@@ -39,7 +39,11 @@ public final class NodeProcess {
   public static void start(ServerSettings settings) throws IOException {
     Certificates certificates = Certificates.load(settings.credentials());
     DataFolder folder = DataFolder.open(settings.dir(), settings.address().forPeers());
-    var emergencies = new Emergencies(folder, settings.rules().getReplicas() > 1);
+    if (settings.rules().getReplicas() == 1) {
+      // Until the catalog can be read: a folder of release 0.1.0 has no such note.
+      folder.noteReplicas(1);
+    }
+    var emergencies = new Emergencies(folder);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
     try {
       new NodeProcess(settings, certificates, folder, emergencies).run(folder, emergencies);
@@ -116,7 +120,7 @@ public final class NodeProcess {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     var unused =
         node.start()
-            .thenRun(() -> noteIfOnlyCopy(folder))
+            .thenRun(() -> noteReplicas(folder))
             .whenComplete(
                 (ready, error) -> {
                   if (error != null) {
@@ -128,13 +132,11 @@ public final class NodeProcess {
     lanes.start();
   }
 
-  private void noteIfOnlyCopy(DataFolder folder) {
-    if (node.replicasPerShard() == 1) {
-      try {
-        folder.noteOnlyCopy();
-      } catch (IOException e) {
-        throw new IOError(e);
-      }
+  private void noteReplicas(DataFolder folder) {
+    try {
+      folder.noteReplicas(node.replicasPerShard());
+    } catch (IOException e) {
+      throw new IOError(e);
     }
   }
 
