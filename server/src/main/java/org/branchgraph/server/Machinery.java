@@ -10,6 +10,7 @@ import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.Descriptors;
 import org.branchgraph.transport.Transport;
 
 /** The threads, sockets and files that one node runs on. */
@@ -27,7 +28,7 @@ record Machinery(Transport transport, RocksStore store, RaftReplication replicat
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     Transport transport = new Transport(address.forPeers(), certificates);
-    RocksStore store = RocksStore.open(folder.store(), storeBytes, cores);
+    RocksStore store = RocksStore.open(folder.store(), storeBytes, cores, Descriptors.FOR_STORE);
     var replication = new RaftReplication(folder.log(), transport, store, alarms);
     return new Machinery(transport, store, replication, new Lanes(lanes, cores));
   }

@@ -19,6 +19,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -55,13 +56,17 @@ public final class RocksStore implements Store, AutoCloseable {
    *
    * @param memoryBytes for write buffers and caches together
    * @param cores how many the node may use
+   * @param filesMax how many it may keep open
    */
-  public static RocksStore open(Path dir, long memoryBytes, int cores) {
+  public static RocksStore open(Path dir, long memoryBytes, int cores, int filesMax) {
     RocksDB.loadLibrary();
     Tuning tuning = new Tuning(memoryBytes, cores);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       RocksDB db = RocksDB.open(tuning.database(), dir.toString(), tuning.columns(), handles);
+      // Unbounded, every blob file would stay open, and each flush of content leaves one. Bounded
+      // from the start, RocksDB would check only a few of its tables when it opens.
+      db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(filesMax).build());
       return new RocksStore(tuning, db, handles);
     } catch (RocksDBException e) {
       tuning.close();

@@ -3,6 +3,7 @@ package org.branchgraph.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStoreTest {
+  private static final int FILES_MAX = 256;
+
   private final Random random = new Random(1);
   @TempDir Path dir;
 
@@ -84,6 +87,30 @@ class RocksStoreTest {
       store.reclaim(all);
       assertThat(store.diskBytes()).isLessThan(1_000_000L);
     }
+  }
+
+  @Test
+  void keepsNoMoreFilesOpenThanItMayHoweverManyFlushesLeftContent() throws IOException {
+    try (RocksStore store = open()) {
+      flushContent(store, 2 * FILES_MAX);
+      for (int i = 0; i < 2 * FILES_MAX; i++) {
+        assertThat(store.get(Column.CONTENT, position(i))).hasSize(1_000);
+      }
+      // The cache of open files rounds up each of its 64 parts.
+      assertThat(openFiles()).isBetween(1L, FILES_MAX + 64L);
+    }
+  }
+
+  @Test
+  void aMissingTableAmongManyIsFoundAtTheStart() throws IOException {
+    try (RocksStore store = open()) {
+      flushContent(store, 100);
+    }
+    try (Stream<Path> files = Files.list(dir)) {
+      List<Path> tables = files.filter(file -> file.toString().endsWith(".sst")).sorted().toList();
+      Files.delete(tables.get(tables.size() / 2));
+    }
+    assertThatThrownBy(this::open).cause().matches(RocksStore::isCorruption);
   }
 
   @Test
@@ -186,7 +213,25 @@ class RocksStoreTest {
   }
 
   private RocksStore open() {
-    return RocksStore.open(dir, 16 << 20, 2);
+    return RocksStore.open(dir, 16 << 20, 2, FILES_MAX);
+  }
+
+  private void flushContent(RocksStore store, int times) {
+    for (int i = 0; i < times; i++) {
+      Batch batch = new Batch();
+      batch.put(Column.CONTENT, position(i), bytes(1_000));
+      store.write(batch);
+      store.flush();
+    }
+  }
+
+  private long openFiles() throws IOException {
+    String folder = dir.toRealPath().toString();
+    long count = 0;
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      count += descriptor.getCanonicalPath().startsWith(folder) ? 1 : 0;
+    }
+    return count;
   }
 
   private void fill(RocksStore store, Column column, int valueBytes) {
