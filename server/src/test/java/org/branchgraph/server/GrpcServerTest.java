@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import com.google.common.io.Closer;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
@@ -30,12 +31,15 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.branchgraph.api.Accepted;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Replies;
@@ -71,6 +75,7 @@ class GrpcServerTest {
 
   private static final int STREAMS_MAX = 4096;
   private static final int STREAMS_PER_CONNECTION = 1024;
+  private static final int FEW_CONNECTIONS = 8;
 
   /** Eight batches are read ahead, and their replies pass a quarter of the heap. */
   private static final int REPLY_BYTES = 40 << 20;
@@ -80,23 +85,31 @@ class GrpcServerTest {
   private final Lanes lanes = new Lanes(1, 1);
   private final Semaphore streamClosed = new Semaphore(0);
   private final List<ManagedChannel> channels = new ArrayList<>();
+  private Path host;
   private ChannelCredentials trust;
   private GrpcServer server;
   private ManagedChannel channel;
 
   @BeforeEach
   void start(@TempDir Path dir) throws IOException {
-    Path host = Credentials.issue(dir, List.of(Address.parse(HOST))).getFirst();
+    host = Credentials.issue(dir, List.of(Address.parse(HOST))).getFirst();
     lanes.start();
+    trust =
+        TlsChannelCredentials.newBuilder().trustManager(host.resolve("ca.pem").toFile()).build();
+    serve(HEAP_BYTES);
+  }
+
+  private void serve(long heapBytes) throws IOException {
+    if (server != null) {
+      server.close();
+    }
     server =
         new GrpcServer(
             new InetSocketAddress(HOST, 0),
             Credentials.identity(host),
             List.of(new Echo()),
             new Metrics(),
-            HEAP_BYTES);
-    trust =
-        TlsChannelCredentials.newBuilder().trustManager(host.resolve("ca.pem").toFile()).build();
+            heapBytes);
     channel = connect();
   }
 
@@ -233,12 +246,51 @@ class GrpcServerTest {
         session.read();
       }
     }
-    assertThatThrownBy(() -> retire(with(TOKEN), ""))
-        .hasMessageContaining("UNAVAILABLE: this node has too many streams");
+    assertRefused(() -> retire(with(TOKEN), ""), "this node has too many streams");
 
     channels.getLast().shutdownNow();
     streamClosed.acquire(STREAMS_PER_CONNECTION);
     assertThat(retire(with(TOKEN), "")).isNotNull();
+  }
+
+  @Test
+  void refusesCallsOnConnectionsBeyondItsNumberUntilOneHasClosed() throws Exception {
+    serve(HEAP_BYTES / STREAMS_MAX * FEW_CONNECTIONS);
+    List<ManagedChannel> admitted = Stream.generate(this::connect).limit(FEW_CONNECTIONS).toList();
+    admitted.forEach(each -> retire(with(TOKEN, each), ""));
+
+    var stub = TransactionsGrpc.newBlockingV2Stub(with(TOKEN));
+    assertRefused(() -> retire(with(TOKEN), ""), "this node has its limit of 8 connections");
+    assertRefused(() -> stub.session().read(), "this node has its limit of 8 connections");
+    assertThat(HealthGrpc.newBlockingStub(channel).check(naming(""))).isNotNull();
+    assertThat(retire(with(TOKEN, admitted.getFirst()), "")).isNotNull();
+
+    admitted.getLast().shutdownNow();
+    while (catchThrowable(() -> retire(with(TOKEN), "")) != null) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void connectionsWithoutAGoodTokenMakeWayAndCutNoClientOff() throws Exception {
+    serve(HEAP_BYTES / STREAMS_MAX * FEW_CONNECTIONS);
+    var session = TransactionsGrpc.newBlockingV2Stub(with(TOKEN)).session();
+    session.write(askingFor(0));
+    session.read();
+    ManagedChannel denied = connect();
+    assertThatThrownBy(() -> retire(with("guess", denied), "")).hasMessageContaining("DENIED");
+    var watch = HealthGrpc.newBlockingV2Stub(denied).watch(naming(""));
+    watch.read();
+
+    try (Closer closer = Closer.create()) {
+      for (int i = 0; i < 3 * FEW_CONNECTIONS; i++) {
+        closer.register(new Socket(HOST, server.port()));
+      }
+      assertThatThrownBy(watch::read).hasMessageContaining("UNAVAILABLE");
+      assertThat(retire(with(TOKEN, connect()), "")).isNotNull();
+    }
+    session.write(askingFor(0));
+    assertThat(session.read().getRepliesCount()).isOne();
   }
 
   @Test
@@ -263,6 +315,14 @@ class GrpcServerTest {
               }
             })
         .hasMessageContaining("CANCELLED");
+  }
+
+  /** The trailer is how a client knows that nothing was done. */
+  private static void assertRefused(ThrowingCallable call, String reason) {
+    Throwable error = catchThrowable(call);
+    assertThat(error).hasMessageContaining("UNAVAILABLE: " + reason);
+    assertThat(Status.trailersFromThrowable(error).get(key("branchgraph-error")))
+        .isEqualTo("UNAVAILABLE");
   }
 
   private static HealthCheckRequest naming(String service) {

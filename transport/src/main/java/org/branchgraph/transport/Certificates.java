@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -135,6 +136,8 @@ public final class Certificates {
 
   private static SslContext trusting(File authority, SslContextBuilder builder) throws IOException {
     return builder
+        // The JDK's engine, to which Netty would fall back, refuses the Shortcut's small buffers.
+        .sslProvider(SslProvider.OPENSSL)
         .trustManager(authority)
         .endpointIdentificationAlgorithm(null)
         .protocols("TLSv1.3")

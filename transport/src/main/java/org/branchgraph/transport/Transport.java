@@ -8,6 +8,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -52,6 +53,7 @@ public final class Transport implements Closeable {
   private final String self;
   private final InetSocketAddress address;
   private final Certificates certificates;
+  private final Lobby<ChannelHandlerContext> lobby;
   private final EventLoopGroup loops;
   private final Executor lookups =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
@@ -59,6 +61,10 @@ public final class Transport implements Closeable {
 
   /** Listens on the node's peer address, {@code host:port}. */
   public Transport(String self, Certificates certificates) throws IOException {
+    this(self, certificates, Descriptors.FOR_LOBBY);
+  }
+
+  Transport(String self, Certificates certificates, int handshakesMax) throws IOException {
     if (!Epoll.isAvailable()) {
       throw new IOException(
           "a node needs Linux on x86-64, and a temporary folder that may hold native code: "
@@ -67,6 +73,7 @@ public final class Transport implements Closeable {
     this.self = self;
     this.certificates = certificates;
     address = resolve(self);
+    lobby = new Lobby<>("peers", handshakesMax, ChannelHandlerContext::close);
     for (Traffic traffic : Traffic.values()) {
       links.put(traffic, new Links(this, traffic));
     }
@@ -160,8 +167,7 @@ public final class Transport implements Closeable {
             });
   }
 
-  private static ChannelInitializer<Channel> pipeline(
-      SslContext tls, Supplier<Connection> connection) {
+  private ChannelInitializer<Channel> pipeline(SslContext tls, Supplier<Connection> connection) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -176,6 +182,11 @@ public final class Transport implements Closeable {
         SslHandler handler = tls.newHandler(channel.alloc());
         handler.setCloseNotifyFlushTimeoutMillis(1);
         channel.pipeline().addLast(handler, new FrameDecoder(), connection.get());
+        if (tls.isServer()) {
+          ChannelHandlerContext belowTls = channel.pipeline().context(handler);
+          handler.handshakeFuture().addListener(ended -> lobby.leave(belowTls));
+          lobby.enter(belowTls);
+        }
       }
     };
   }

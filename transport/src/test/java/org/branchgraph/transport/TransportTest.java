@@ -8,10 +8,12 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -176,6 +178,40 @@ class TransportTest {
         }
         assertThat(a.losses.poll(5, SECONDS)).isEqualTo(address);
       }
+    }
+  }
+
+  @Test
+  void silentConnectionsMakeWayForPeersAndNeverCutOneOff() throws Exception {
+    int room = 4;
+    transports.add(new Transport(freeAddress("127.0.0.1"), Certificates.load(issue("one")), room));
+    Peer a = new Peer(transports.getLast());
+    Peer early = start("one", freeAddress("127.0.0.1"));
+    early.send(a.address(), (byte) 1);
+    assertThat(a.frames.take()).containsExactly(1);
+
+    int port = HostAndPort.fromString(a.address()).getPort();
+    List<SocketChannel> silent = new ArrayList<>();
+    for (int i = 0; i < 5 * room; i++) {
+      silent.add(SocketChannel.open(new InetSocketAddress("127.0.0.1", port)));
+      silent.getLast().configureBlocking(false);
+    }
+    int open;
+    do {
+      Thread.sleep(10);
+      open = 0;
+      for (SocketChannel socket : silent) {
+        open += socket.read(ByteBuffer.allocate(1)) < 0 ? 0 : 1;
+      }
+    } while (open > room);
+    // The handshakes' timeout would have left none.
+    assertThat(open).isEqualTo(room);
+
+    start("one", freeAddress("127.0.0.1")).send(a.address(), (byte) 2);
+    assertThat(a.frames.take()).containsExactly(2);
+    assertThat(early.losses).isEmpty();
+    for (SocketChannel socket : silent) {
+      socket.close();
     }
   }
 

@@ -21,7 +21,6 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.protobuf.services.HealthStatusManager;
 import java.io.IOException;
@@ -56,6 +55,7 @@ public final class GrpcServer implements AutoCloseable {
   private final AtomicInteger unaryCalls = new AtomicInteger();
   private final Semaphore unaryPlaces = new Semaphore(UNARY_CALLS_MAX);
   private final HealthStatusManager health = new HealthStatusManager();
+  private final Connections connections;
   private final EventLoopGroup loops;
   private final Server server;
 
@@ -69,7 +69,7 @@ public final class GrpcServer implements AutoCloseable {
     this(address, identity, frontends, metrics, Runtime.getRuntime().maxMemory());
   }
 
-  /** Lets streams and their messages take a share of that much heap. */
+  /** Lets connections, streams and their messages take a share of that much heap. */
   public GrpcServer(
       InetSocketAddress address,
       @Nullable TlsIdentity identity,
@@ -84,7 +84,10 @@ public final class GrpcServer implements AutoCloseable {
         "request_bytes", "Of requests that are arriving or unanswered", intake::heldBytes);
     Outflow outflow = new Outflow(Math.max(MESSAGE_BYTES_MAX, heapBytes / OUTFLOWS_PER_HEAP));
     metrics.gauge("reply_bytes", "Of replies that clients are behind with", outflow::heldBytes);
-    Places streams = new Places(Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM));
+    int streamsMax = Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM);
+    Places streams = new Places(streamsMax);
+    connections = new Connections(streamsMax);
+    metrics.gauge("connections", "Of clients, authenticated or not", connections::count);
     setServing(false);
     int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
     loops =
@@ -92,7 +95,7 @@ public final class GrpcServer implements AutoCloseable {
             threads, new DefaultThreadFactory("clients", true), EpollIoHandler.newFactory());
     server =
         NettyServerBuilder.forAddress(address, credentials(identity))
-            .channelType(EpollServerSocketChannel.class)
+            .channelFactory(connections::newListener)
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -141,7 +144,8 @@ public final class GrpcServer implements AutoCloseable {
         ServerMethodDefinition.create(
             TransactionsGrpc.getSessionMethod(),
             (call, headers) ->
-                new SessionCall(call, headers, forSession(headers), metrics).start()));
+                new SessionCall(call, headers, connections.of(call), forSession(headers), metrics)
+                    .start()));
     frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
 
     Map<String, ServerServiceDefinition.Builder> byService = new LinkedHashMap<>();
@@ -156,7 +160,13 @@ public final class GrpcServer implements AutoCloseable {
     return ServerMethodDefinition.create(
         method,
         (call, headers) ->
-            new UnaryCall<>(call, headers, next(frontends, unaryCalls), unaryPlaces, metrics)
+            new UnaryCall<>(
+                    call,
+                    headers,
+                    connections.of(call),
+                    next(frontends, unaryCalls),
+                    unaryPlaces,
+                    metrics)
                 .start());
   }
 

@@ -9,6 +9,8 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 
@@ -20,21 +22,35 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
   private static final int MESSAGE_CHARS_MAX = 700;
 
   final ServerCall<Q, R> call;
+  final Frontend frontend;
   final Lane lane;
   final String token;
   final Intake.Share share = Intake.currentShare();
+  private final Connections.Connection connection;
   private boolean headersSent;
   private boolean over;
 
-  LaneCall(ServerCall<Q, R> call, Metadata headers, Lane lane) {
+  LaneCall(
+      ServerCall<Q, R> call,
+      Metadata headers,
+      Connections.Connection connection,
+      Frontend frontend) {
     this.call = call;
-    this.lane = lane;
+    this.connection = connection;
+    this.frontend = frontend;
+    this.lane = frontend.lane();
     this.token = Bearer.token(headers.get(AUTHORIZATION));
     share.onRefusal(() -> lane.execute(this::refuse));
   }
 
   private void refuse() {
     fail(UNAVAILABLE.because("this node holds too many bytes of requests; try again shortly"));
+  }
+
+  /** In a fiber: checks the token, and then that the connection has a place. */
+  final void admit(Deadline deadline) {
+    frontend.authenticate(token, deadline);
+    connection.admit();
   }
 
   /** Runs on the lane, once, however the call ends. */
@@ -74,11 +90,14 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
   }
 
   final void fail(Failure failure) {
-    ErrorCode code = failure.toProblem().getCode();
+    close(statusOf(failure), trailersOf(failure));
+  }
+
+  /** Without them, a client must take the call for one whose answer was lost. */
+  static Metadata trailersOf(Failure failure) {
     Metadata trailers = new Metadata();
-    trailers.put(ERROR, code.name());
-    String message = Ascii.truncate(failure.getMessage(), MESSAGE_CHARS_MAX, "...");
-    close(statusOf(code).withDescription(message), trailers);
+    trailers.put(ERROR, failure.toProblem().getCode().name());
+    return trailers;
   }
 
   @Override
@@ -98,6 +117,11 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
       call.close(status, trailers);
       ended(status);
     }
+  }
+
+  static Status statusOf(Failure failure) {
+    String message = Ascii.truncate(failure.getMessage(), MESSAGE_CHARS_MAX, "...");
+    return statusOf(failure.toProblem().getCode()).withDescription(message);
   }
 
   private static Status statusOf(ErrorCode code) {

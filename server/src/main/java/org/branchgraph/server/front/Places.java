@@ -1,12 +1,14 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import io.grpc.Status;
 import java.util.concurrent.Semaphore;
+import org.branchgraph.core.runtime.Failure;
 
 /** Bounds the number of open streams of the services that it intercepts, over all connections. */
 final class Places implements ServerInterceptor {
@@ -20,8 +22,8 @@ final class Places implements ServerInterceptor {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     if (!free.tryAcquire()) {
-      String reason = "this node has too many streams open; try again shortly";
-      call.close(Status.UNAVAILABLE.withDescription(reason), new Metadata());
+      Failure full = UNAVAILABLE.because("this node has too many streams open; try again shortly");
+      call.close(LaneCall.statusOf(full), LaneCall.trailersOf(full));
       return new ServerCall.Listener<>() {};
     }
     // However a stream ends, its context is cancelled.

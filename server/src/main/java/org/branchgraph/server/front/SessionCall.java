@@ -16,7 +16,6 @@ final class SessionCall extends LaneCall<Requests, Replies> {
   private static final int BATCHES_AHEAD = 8;
   private static final int UNSENT_BYTES_MAX = 4 << 20;
 
-  private final Frontend frontend;
   private final Metrics.Session meter;
   private final HeavyBatches heavy = new HeavyBatches(share);
   private final Outflow.Queue unsent = Outflow.currentQueue();
@@ -24,9 +23,12 @@ final class SessionCall extends LaneCall<Requests, Replies> {
   private int batchesOwed = BATCHES_AHEAD;
 
   SessionCall(
-      ServerCall<Requests, Replies> call, Metadata headers, Frontend frontend, Metrics metrics) {
-    super(call, headers, frontend.lane());
-    this.frontend = frontend;
+      ServerCall<Requests, Replies> call,
+      Metadata headers,
+      Connections.Connection connection,
+      Frontend frontend,
+      Metrics metrics) {
+    super(call, headers, connection, frontend);
     this.meter = metrics.openSession();
     call.setOnReadyThreshold(Outflow.SLACK_BYTES);
   }
@@ -34,6 +36,8 @@ final class SessionCall extends LaneCall<Requests, Replies> {
   SessionCall start() {
     inFiber(
         () -> {
+          // Before the greeting, which tells the client that it may send.
+          admit(lane.deadline(AUTHENTICATION_MILLIS));
           Frontend.Stream opened = frontend.open(token, this::reply, this::fail);
           if (isOver()) {
             opened.close();

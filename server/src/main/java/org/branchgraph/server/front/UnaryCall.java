@@ -21,7 +21,6 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   /** Giving up a little early lets the client hear why, instead of only that its time ran out. */
   private static final long REPLY_MARGIN_MILLIS = 100;
 
-  private final Frontend frontend;
   private final Semaphore places;
   private final Metrics metrics;
   private final Deadline deadline;
@@ -31,11 +30,11 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   UnaryCall(
       ServerCall<Q, R> call,
       Metadata headers,
+      Connections.Connection connection,
       Frontend frontend,
       Semaphore places,
       Metrics metrics) {
-    super(call, headers, frontend.lane());
-    this.frontend = frontend;
+    super(call, headers, connection, frontend);
     this.places = places;
     this.metrics = metrics;
     this.startNanos = lane.nanos();
@@ -55,7 +54,7 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   UnaryCall<Q, R> start() {
     inFiber(
         () -> {
-          frontend.authenticate(token, deadline.within(AUTHENTICATION_MILLIS));
+          admit(deadline.within(AUTHENTICATION_MILLIS));
           call.request(1);
         });
     return this;

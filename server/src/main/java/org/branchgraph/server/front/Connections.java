@@ -1,0 +1,126 @@
+package org.branchgraph.server.front;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import io.grpc.Attributes;
+import io.grpc.Grpc;
+import io.grpc.ServerCall;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import java.net.SocketAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.branchgraph.transport.Descriptors;
+import org.branchgraph.transport.Lobby;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds clients' connections, which gRPC does not. One waits in a {@link Lobby} until a call on it
+ * shows a good token. If the places are taken then, it is that call which is refused, since a
+ * closed socket could not say why.
+ */
+final class Connections {
+  /** All that gRPC tells a call of its connection. */
+  private record Ends(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
+
+  private final int max;
+  private final Semaphore places;
+  private final Lobby<ChannelHandlerContext> lobby;
+  private final Map<Ends, Connection> open = new ConcurrentHashMap<>();
+
+  /**
+   * @param afforded by the heap
+   */
+  Connections(int afforded) {
+    max = Math.min(afforded, Descriptors.FOR_CLIENTS);
+    places = new Semaphore(max);
+    int strangers = Math.min(afforded, Descriptors.FOR_LOBBY);
+    lobby = new Lobby<>("clients", strangers, ChannelHandlerContext::close);
+  }
+
+  int count() {
+    return open.size();
+  }
+
+  /** A socket to listen on, whose connections are counted here. */
+  ServerChannel newListener() {
+    var listener = new EpollServerSocketChannel();
+    listener.pipeline().addLast(new Acceptor());
+    return listener;
+  }
+
+  /** That of a call which is being started. */
+  Connection of(ServerCall<?, ?> call) {
+    Attributes known = call.getAttributes();
+    var ends =
+        new Ends(
+            known.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), known.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    return Objects.requireNonNull(open.get(ends));
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      Channel channel = (Channel) accepted;
+      var ends = new Ends(channel.localAddress(), channel.remoteAddress());
+      // Below gRPC's handlers, whose close would wait for the client's consent.
+      channel.pipeline().addFirst(new Connection(ends));
+      context.fireChannelRead(accepted);
+    }
+  }
+
+  /** Thread-safe. */
+  final class Connection extends ChannelHandlerAdapter {
+    private final Ends ends;
+    private @Nullable ChannelHandlerContext waiting;
+    private boolean admitted;
+
+    private Connection(Ends ends) {
+      this.ends = ends;
+    }
+
+    /** Call it when a token has proved good. */
+    synchronized void admit() {
+      if (waiting == null) {
+        return;
+      } else if (!places.tryAcquire()) {
+        throw UNAVAILABLE.because(
+            "this node has its limit of %d connections of clients; use fewer, or another node"
+                .formatted(max));
+      }
+      admitted = true;
+      leaveLobby();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      synchronized (this) {
+        waiting = context;
+      }
+      open.put(ends, this);
+      lobby.enter(context);
+    }
+
+    @Override
+    public synchronized void handlerRemoved(ChannelHandlerContext context) {
+      open.remove(ends, this);
+      leaveLobby();
+      if (admitted) {
+        places.release();
+      }
+    }
+
+    private void leaveLobby() {
+      if (waiting != null) {
+        lobby.leave(waiting);
+        waiting = null;
+      }
+    }
+  }
+}
