@@ -173,7 +173,10 @@ final class Conversation {
         return anchor;
       }
       return switch (operation.getOperationCase()) {
-        case GET -> operation.getGet().getIdsCount() > 0 ? operation.getGet().getIds(0) : "";
+        case GET -> {
+          List<String> ids = operation.getGet().getIdsList();
+          yield ids.isEmpty() ? "" : begin.getStrong() ? route.busiest(ids) : ids.get(0);
+        }
         case LINKS -> operation.getLinks().getId();
         case TRAVERSE -> operation.getTraverse().getStart();
         default -> "";

@@ -3,6 +3,8 @@ package org.branchgraph.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +17,7 @@ final class Route {
   /** A client that does less is better off with one connection than with one for each shard. */
   private static final int BEGINS_PER_MAP = 64;
 
+  private static final int FEW_IDS = 16;
   private static final long MAP_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The nodes that lead a branch's shards, by the first hash of each shard. */
@@ -22,14 +25,23 @@ final class Route {
     final long[] from;
     final String[] nodes;
 
+    /** By the low bits of an id's hash, how often a transaction began with it. Races lose a few. */
+    final int[] uses = new int[256];
+
     Leaders(List<Stretch> stretches) {
       from = stretches.stream().mapToLong(each -> Integer.toUnsignedLong(each.getFrom())).toArray();
       nodes = stretches.stream().map(Stretch::getNode).toArray(String[]::new);
     }
 
     String of(String id) {
-      int found = Arrays.binarySearch(from, Integer.toUnsignedLong(IdHash.of(id.getBytes(UTF_8))));
+      int hash = IdHash.of(id.getBytes(UTF_8));
+      uses[hash & (uses.length - 1)]++;
+      int found = Arrays.binarySearch(from, Integer.toUnsignedLong(hash));
       return nodes[found >= 0 ? found : Math.max(0, -found - 2)];
+    }
+
+    int usesOf(String id) {
+      return uses[IdHash.of(id.getBytes(UTF_8)) & (uses.length - 1)];
     }
   }
 
@@ -56,6 +68,17 @@ final class Route {
   String nodeFor(String id) {
     Leaders known = leaders;
     return known.nodes.length == 0 || id.isEmpty() ? hint : known.of(id);
+  }
+
+  /**
+   * Of a few ids, the one that this client names most, and else the first. Strong transactions take
+   * turns at a busy entity, and a turn is shortest for one that runs on the entity's own node.
+   */
+  String busiest(List<String> ids) {
+    Leaders known = leaders;
+    return known.nodes.length == 0 || ids.size() > FEW_IDS
+        ? ids.get(0)
+        : Collections.max(ids, Comparator.comparingInt(known::usesOf));
   }
 
   /** Counts a new transaction, and says whether it should ask for the branch's stretches. */
