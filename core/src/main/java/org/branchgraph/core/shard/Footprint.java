@@ -71,9 +71,9 @@ final class Footprint {
     return parts.get(position) > ALL_PARTS;
   }
 
-  /** Whether it writes more of the entity there than links to it. */
-  boolean writesOwnedAt(long position) {
-    return (parts.get(position) >>> WRITE_SHIFT & ~Side.INCOMING.parts()) != 0;
+  /** Whether it writes any of these parts there. Links to the entity do not count. */
+  boolean writesOwnedAt(long position, int among) {
+    return (parts.get(position) >>> WRITE_SHIFT & among & ~Side.INCOMING.parts()) != 0;
   }
 
   boolean readsWritesOf(Footprint other, long position) {

@@ -18,7 +18,6 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final long LOCK_WAIT_MILLIS = 2000;
+
+  /** How long a prepare may wait for an older one, which may in turn be waiting for it. */
+  private static final long GRACE_MILLIS = 25;
 
   final Proposer proposer;
   final Reservations reservations;
@@ -90,23 +92,29 @@ final class Leader {
         return;
       }
       if (mustYield(request, footprint)) {
-        throw LOCKED.because("an older transaction holds a lock");
+        if (!reservations.hasTurn(footprint, request.getClaim())) {
+          throw LOCKED.because("an older transaction holds a lock");
+        }
+        // The turn came before the older one's decision, which is most likely on its way.
+        patience = patience.within(GRACE_MILLIS);
       }
-      try {
-        proposer.awaitRelease(obstacle, patience);
-      } catch (Failure timedOut) {
-        throw LOCKED.because(timedOut.getMessage());
+      obstacle.hasWaiter = true;
+      if (!proposer.awaitEasing(obstacle, patience)) {
+        throw LOCKED.because("timed out waiting for a lock");
       }
     }
   }
 
-  /** A prepare waits only for younger ones, so that no two can wait for each other. */
+  /** A prepare waits long only for younger or decided ones, so no two wait for each other. */
   private boolean mustYield(CommitRequest request, Footprint footprint) {
     Claim mine = request.getClaim();
     return request.getParticipantsCount() > 0
         && locks.clashing(
                 footprint,
-                hold -> hold.claim != null && Claims.OLDEST_FIRST.compare(hold.claim, mine) < 0)
+                hold ->
+                    hold.claim != null
+                        && hold.guardsReads()
+                        && Claims.OLDEST_FIRST.compare(hold.claim, mine) < 0)
             != null;
   }
 
@@ -162,6 +170,7 @@ final class Leader {
   /** Whoever takes the locks next must stamp above this commit, even if it only read here. */
   void decide(Decision decision) {
     proposer.witness(decision.getStamp());
+    state.prepares.decide(new Attempt(decision.getId(), decision.getAttempt()));
     proposer.append(Command.newBuilder().setDecision(decision).build()).await();
   }
 

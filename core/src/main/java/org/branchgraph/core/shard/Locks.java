@@ -24,18 +24,36 @@ final class Locks {
 
     final Promise<Done> released = new Promise<>();
 
+    /** Some commit waits until this one is {@link #eased}. */
+    boolean hasWaiter;
+
+    /** For a prepare: ends when this leader learns its decision, or else with the release. */
+    private Promise<Done> decided;
+
     private Hold(Footprint footprint, long stamp, @Nullable Claim claim) {
       this.footprint = footprint;
       this.stamp = stamp;
       this.claim = claim;
+      decided = claim == null ? released : new Promise<>();
     }
 
     /**
      * A prepare's stamp may still rise, so what it read must not change meanwhile. A logged commit
-     * has its place, and any later write comes after it.
+     * or a decided one has its place, and any later write comes after it.
      */
     boolean guardsReads() {
-      return claim != null;
+      return claim != null && !decided.isDone();
+    }
+
+    /** Ends when it may be worth looking at this hold again. */
+    Promise<Done> eased() {
+      return guardsReads() ? decided : released;
+    }
+
+    /** The leader must stamp above the decision from now on. */
+    void decide() {
+      hasWaiter &= decided.isDone();
+      decided.complete(Done.DONE);
     }
   }
 
@@ -67,7 +85,17 @@ final class Locks {
         byPosition.remove(position);
       }
     }
+    hold.decided.complete(Done.DONE);
     hold.released.complete(Done.DONE);
+  }
+
+  /** A new term's clock knows nothing of the decisions that an earlier one failed to log. */
+  void forgetDecisions() {
+    for (Hold hold : all) {
+      if (hold.claim != null && hold.decided.isDone()) {
+        hold.decided = new Promise<>();
+      }
+    }
   }
 
   /** A hold that passes the test and writes what the footprint reads, or guards what it writes. */
@@ -93,7 +121,16 @@ final class Locks {
     return null;
   }
 
-  List<Hold> at(long position) {
+  @Nullable Hold first(long position, Predicate<Hold> counts) {
+    for (Hold hold : at(position)) {
+      if (counts.test(hold)) {
+        return hold;
+      }
+    }
+    return null;
+  }
+
+  private List<Hold> at(long position) {
     return byPosition.getOrDefault(position, List.of());
   }
 

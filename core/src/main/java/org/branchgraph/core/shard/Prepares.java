@@ -58,6 +58,14 @@ final class Prepares {
     return prepared;
   }
 
+  /** Lets writers of what it read go ahead, while its decision is being logged. */
+  void decide(Attempt attempt) {
+    Undecided prepared = byAttempt.get(attempt);
+    if (prepared != null) {
+      prepared.hold().decide();
+    }
+  }
+
   void clear() {
     List.copyOf(byAttempt.keySet()).forEach(this::remove);
   }

@@ -50,6 +50,7 @@ final class Proposer {
   private boolean entryWanted;
   private long wantedNanos;
   private boolean flushDue;
+  private boolean hurried;
   private int waitingForLocks;
   private long lastEntryNanos;
   private boolean ended;
@@ -163,23 +164,30 @@ final class Proposer {
 
   /**
    * Waits for a lock, and meanwhile proposes without waiting for the beat: at a busy entity each
-   * transaction waits for the one before, so they would take several beats each.
+   * transaction waits for the one before, so they would take several beats each. Returns false if
+   * the patience runs out.
    */
-  void awaitRelease(Locks.Hold hold, Deadline patience) {
+  boolean awaitEasing(Locks.Hold hold, Deadline patience) {
     waitingForLocks++;
     flushSoon();
     try {
-      hold.released.await(patience, "a lock");
+      return hold.eased().endsBy(patience);
     } finally {
       waitingForLocks--;
     }
+  }
+
+  /** Proposes what has been appended without waiting for the beat. */
+  void hurry() {
+    hurried = entryWanted;
+    flushSoon();
   }
 
   private void flushSoon() {
     if (!mayFlush()) {
       return;
     }
-    if (waitingForLocks > 0) {
+    if (hurried || waitingForLocks > 0) {
       lane.execute(this::flush);
     } else if (!flushDue) {
       flushDue = true;
@@ -210,6 +218,7 @@ final class Proposer {
     openApplied = new Promise<>();
     openBytes = 0;
     entryWanted = false;
+    hurried = false;
     log.propose(term, entry.toByteArray());
   }
 }

@@ -235,6 +235,7 @@ public final class Replica implements StateMachine {
   public void lead(long term) {
     follow(null);
     longRows.forget();
+    locks.forgetDecisions();
     leader =
         new Leader(
             this,

@@ -5,10 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.Lists;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -23,7 +22,7 @@ final class ReplicaReads {
   private static final long WAIT_MILLIS = 1000;
   private static final int SPANS_PER_TURN = 16;
   private static final long SLOW_TURN_NANOS = 100_000;
-  private static final long RECENTLY = 500 * Stamps.MILLISECOND;
+  private static final long RECENTLY = 3 * Stamps.SECOND;
   private static final int RESERVED_ENTITIES_MAX = 64;
 
   private final Replica replica;
@@ -43,20 +42,20 @@ final class ReplicaReads {
       settled = stamp;
     } else if (request.getFreshness() == Freshness.LATEST) {
       Leader leader = replica.requireLeader();
+      List<Span> turns = new ArrayList<>(0);
       if (request.getConfirm()) {
         // With the turns taken first, the entry that proves the lead also clears the writes ahead.
-        takeTurns(leader, request, new LongArrayList());
+        takeTurns(leader, request, turns);
         leader.proposer.nextEntry().await();
       }
-      LongList turns = new LongArrayList();
       Contention contention = takeTurns(leader, request, turns);
       if (contention != null) {
         return ReadReply.newBuilder().setContention(contention).build();
       }
       tookTurn = !turns.isEmpty();
-      turns.forEach(position -> awaitWrites(leader, position, request.getClaim()));
+      turns.forEach(span -> awaitWriters(leader, layer, span, request.getClaim()));
       settled = Math.max(stamp, latest(leader, layer));
-      stamp = stamp == 0 ? settled : stamp;
+      stamp = stamp == 0 || request.getForward() ? settled : stamp;
     }
     awaitSettled(layer, spans, settled);
     requireReadable(layer, spans, stamp, request.getPinned());
@@ -129,22 +128,24 @@ final class ReplicaReads {
 
   Stamped queue(TurnRequest request) {
     Leader leader = replica.requireLeader();
-    long position = Keys.position(request.getLayer(), request.getReads().getSpans(0).getFrom());
+    Span span = request.getReads().getSpans(0);
+    long position = Keys.position(request.getLayer(), span.getFrom());
     replica.requireHolds(position);
-    if (!leader.reservations.await(position, request.getClaim(), request.getWaitMillis())) {
+    if (!leader.reservations.await(position, Spans.parts(span), request)) {
       return Stamped.getDefaultInstance();
     }
-    awaitWrites(leader, position, request.getClaim());
+    awaitWriters(leader, request.getLayer(), span, request.getClaim());
     return Stamped.newBuilder().setStamp(latest(leader, request.getLayer())).build();
   }
 
-  /** Takes all the turns that the read needs, and lists their positions, or takes none. */
-  private @Nullable Contention takeTurns(Leader leader, ReadRequest request, LongList wanted) {
+  /** Takes all the turns that the read needs, and adds their spans to the list, or takes none. */
+  private @Nullable Contention takeTurns(Leader leader, ReadRequest request, List<Span> wanted) {
     if (!request.hasClaim() || request.getSpansCount() > RESERVED_ENTITIES_MAX) {
       return null;
     }
     int layer = request.getLayer();
     Claim claim = request.getClaim();
+    wanted.clear();
     for (Span span : request.getSpansList()) {
       if (Spans.isWithinEntity(span)) {
         long position = Keys.position(layer, span.getFrom());
@@ -156,31 +157,43 @@ final class ReplicaReads {
         } else if (holder != null
             || claim.getRetries() != 0
             || isBusy(leader, layer, span, position)) {
-          wanted.add(position);
+          wanted.add(span);
         }
       }
     }
-    wanted.forEach(position -> leader.reservations.take(position, claim));
+    for (Span span : wanted) {
+      leader.reservations.take(Keys.position(layer, span.getFrom()), Spans.parts(span), claim);
+    }
     return null;
   }
 
-  /** Writers may be waiting behind these locks; reading before them would be in vain. */
-  private void awaitWrites(Leader leader, long position, Claim claim) {
+  /**
+   * Waits until all who write the span before this turn have their stamps: the prepares that write
+   * it, and the commits that wait behind others. Reading below them would be in vain.
+   */
+  private void awaitWriters(Leader leader, int layer, Span span, Claim claim) {
+    long position = Keys.position(layer, span.getFrom());
+    int parts = Spans.parts(span);
+    Predicate<Locks.Hold> writes = hold -> hold.footprint.writesOwnedAt(position, parts);
+    Predicate<Locks.Hold> isAhead =
+        hold -> hold.hasWaiter || (hold.guardsReads() && writes.test(hold));
     Deadline patience = replica.lane.deadline(WAIT_MILLIS);
-    for (Locks.Hold hold : new ArrayList<>(replica.locks.at(position))) {
-      if (hold.guardsReads() || hold.footprint.writesOwnedAt(position)) {
-        leader.proposer.awaitRelease(hold, patience);
-      }
+    Locks.Hold ahead = replica.locks.first(position, isAhead);
+    while (ahead != null && leader.proposer.awaitEasing(ahead, patience)) {
+      ahead = replica.locks.first(position, isAhead);
+    }
+    if (replica.locks.first(position, writes) != null) {
+      leader.proposer.hurry();
     }
     leader.reservations.renew(position, claim);
   }
 
   /** An entity that was just written will probably be written again before the reader commits. */
   private boolean isBusy(Leader leader, int layer, Span span, long position) {
-    for (Locks.Hold hold : replica.locks.at(position)) {
-      if (hold.footprint.writesOwnedAt(position)) {
-        return true;
-      }
+    int parts = Spans.parts(span);
+    if (replica.locks.first(position, hold -> hold.footprint.writesOwnedAt(position, parts))
+        != null) {
+      return true;
     }
     if ((Spans.parts(span) & Side.STATE.parts()) == 0) {
       return false;

@@ -2,6 +2,8 @@ package org.branchgraph.core.shard;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,6 +23,10 @@ final class Reservations {
   private static final long FIRST_TURN_MILLIS = 100;
 
   private static final long HURRIED_TURN_MILLIS = 10;
+
+  /** For this long, writers may be passed over by turns that follow one that only read. */
+  private static final long PASSED_OVER_NANOS_MAX = 25_000_000;
+
   private static final int DOUBLINGS_MAX = 1;
   private static final int QUEUE_MAX = 1024;
 
@@ -35,8 +41,8 @@ final class Reservations {
   private static final class Turn {
     final Claim claim;
     final long beganNanos;
-    final Promise<Done> ended = new Promise<>();
     long renewedNanos;
+    boolean ended;
 
     Turn(Claim claim, long beganNanos) {
       this.claim = claim;
@@ -63,6 +69,14 @@ final class Reservations {
   private static final class Queue {
     final Map<Long, Place> byOwner = new LinkedHashMap<>();
     @Nullable Turn current;
+
+    /** A bit for each part that has been read here. Writers of other parts do not wait. */
+    int parts;
+
+    /** Present while writers wait. */
+    @Nullable Promise<Done> writersGo;
+
+    long writersSinceNanos;
   }
 
   private final Lane lane;
@@ -79,24 +93,26 @@ final class Reservations {
   }
 
   /** Begins a turn, unless there is one. */
-  void take(long position, Claim claim) {
+  void take(long position, int parts, Claim claim) {
     if (!queues.containsKey(position)) {
       queues.put(position, new Queue());
       begin(position, claim);
     }
+    queues.get(position).parts |= parts;
   }
 
   /** If it is the claim's turn, its time counts from now. */
   void renew(long position, Claim claim) {
-    Turn turn = current(position);
-    if (turn != null && turn.claim.getOwner() == claim.getOwner()) {
+    Turn turn = turnOf(position, claim);
+    if (turn != null) {
       turn.renewedNanos = lane.nanos();
     }
   }
 
   /** Waits for a turn, if the queue has room. Returns false if the time runs out first. */
-  boolean await(long position, Claim claim, long millis) {
-    take(position, claim);
+  boolean await(long position, int parts, TurnRequest request) {
+    Claim claim = request.getClaim();
+    take(position, parts, claim);
     Turn turn = Invariants.present(current(position), "a turn");
     Map<Long, Place> places = queues.get(position).byOwner;
     if (turn.claim.getOwner() == claim.getOwner()
@@ -106,11 +122,11 @@ final class Reservations {
     Promise<Boolean> called = new Promise<>();
     places.put(claim.getOwner(), new Place(claim, lane.nanos(), called));
 
-    if (claim.getHolding()) {
+    if (request.getBound()) {
       hurry(position, turn, claim);
     }
     lane.schedule(
-        millis,
+        request.getWaitMillis(),
         () -> {
           if (!called.isDone()) {
             called.complete(false);
@@ -123,36 +139,48 @@ final class Reservations {
   private void hurry(long position, Turn turn, Claim waiter) {
     if (Claims.OLDEST_FIRST.compare(waiter, turn.claim) < 0) {
       long usedMillis = (lane.nanos() - turn.beganNanos) / 1_000_000;
-      lane.schedule(Math.max(0, HURRIED_TURN_MILLIS - usedMillis), () -> end(position, turn));
+      lane.schedule(
+          Math.max(0, HURRIED_TURN_MILLIS - usedMillis), () -> end(position, turn, false));
     }
   }
 
-  /** The end of someone else's turn at an entity that the footprint writes, if there is one. */
+  /** If the footprint writes what another reads in its turn: what ends when it may go ahead. */
   @Nullable Promise<Done> obstacle(Footprint footprint, Claim claim) {
-    if (queues.isEmpty()) {
-      return null;
-    }
-    for (long position : footprint.positions().toLongArray()) {
-      Turn turn = current(position);
-      if (turn != null
-          && turn.claim.getOwner() != claim.getOwner()
-          && footprint.writesOwnedAt(position)) {
-        return turn.ended;
+    for (long position : positions(footprint)) {
+      Queue queue = queues.get(position);
+      if (queue != null
+          && turnOf(position, claim) == null
+          && footprint.writesOwnedAt(position, queue.parts)) {
+        if (queue.writersGo == null) {
+          queue.writersGo = new Promise<>();
+          queue.writersSinceNanos = lane.nanos();
+        }
+        return queue.writersGo;
       }
     }
     return null;
   }
 
+  boolean hasTurn(Footprint footprint, Claim claim) {
+    return Arrays.stream(positions(footprint)).anyMatch(at -> turnOf(at, claim) != null);
+  }
+
   void release(Footprint footprint, Claim claim) {
-    if (queues.isEmpty()) {
-      return;
-    }
-    for (long position : footprint.positions().toLongArray()) {
-      Turn turn = current(position);
-      if (turn != null && turn.claim.getOwner() == claim.getOwner()) {
-        end(position, turn);
+    for (long position : positions(footprint)) {
+      Turn turn = turnOf(position, claim);
+      if (turn != null) {
+        end(position, turn, !footprint.writesOwnedAt(position, queues.get(position).parts));
       }
     }
+  }
+
+  private long[] positions(Footprint footprint) {
+    return queues.isEmpty() ? LongArrays.EMPTY_ARRAY : footprint.positions().toLongArray();
+  }
+
+  private @Nullable Turn turnOf(long position, Claim claim) {
+    Turn turn = current(position);
+    return turn != null && turn.claim.getOwner() == claim.getOwner() ? turn : null;
   }
 
   private @Nullable Turn current(long position) {
@@ -168,21 +196,29 @@ final class Reservations {
 
   private void endInTime(long position, Turn turn) {
     long left = turn.millisLeft(lane.nanos());
-    if (left > 0 && !turn.ended.isDone()) {
+    if (left > 0 && !turn.ended) {
       lane.schedule(left, () -> endInTime(position, turn));
     } else {
-      end(position, turn);
+      end(position, turn, false);
     }
   }
 
-  private void end(long position, Turn turn) {
-    if (turn.ended.isDone()) {
+  private void end(long position, Turn turn, boolean onlyRead) {
+    if (turn.ended) {
       return;
     }
-    // Waiting writers wake first, so they go before the next turn and do not spoil it.
-    turn.ended.complete(Done.DONE);
-    Map<Long, Place> places = queues.get(position).byOwner;
+    turn.ended = true;
+    Queue queue = queues.get(position);
+    Map<Long, Place> places = queue.byOwner;
     Place next = next(places);
+    // Writers would have to wait for this one's decision, and the next reader need not.
+    boolean passesOver =
+        onlyRead && next != null && lane.nanos() - queue.writersSinceNanos < PASSED_OVER_NANOS_MAX;
+    if (queue.writersGo != null && !passesOver) {
+      // They wake first, so they go before the next turn and do not spoil it.
+      queue.writersGo.complete(Done.DONE);
+      queue.writersGo = null;
+    }
     if (next == null) {
       queues.remove(position);
       return;

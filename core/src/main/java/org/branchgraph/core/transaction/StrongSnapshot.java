@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
@@ -101,7 +102,7 @@ final class StrongSnapshot implements Snapshot {
   private ReadReply readLatest(ReadRequest.Builder request, long lowest, Deadline deadline) {
     ReadReply reply = readInTurn(request, lowest, deadline);
     try {
-      moveTo(Math.max(lowest, Math.max(reply.getStamp(), reply.getNewest())), deadline);
+      moveTo(Math.max(lowest, Math.max(earliest(request, reply), reply.getNewest())), deadline);
     } catch (Failure failure) {
       if (!fresh || failure.kind() != CONFLICT) {
         throw failure;
@@ -112,13 +113,22 @@ final class StrongSnapshot implements Snapshot {
     return reply;
   }
 
+  /** The lowest stamp that shows what was read. Each shard's answer holds up to its own clock. */
+  private static long earliest(ReadRequest.Builder request, ReadReply reply) {
+    return request.getForward()
+        ? reply.getPagesList().stream()
+            .mapToLong(Pages::newest)
+            .reduce(request.getStamp(), Math::max)
+        : reply.getStamp();
+  }
+
   private ReadReply readInTurn(ReadRequest.Builder request, long lowest, Deadline deadline) {
     request.setFreshness(Freshness.LATEST).setConfirm(!fresh).setClaim(claim);
     long floor = lowest;
     for (int queueings = 1; ; queueings++) {
       if (stamp == 0 && layers.isWide()) {
-        // Shards left to pick their own stamps would disagree, and cost a second round.
-        request.setStamp(Math.max(floor, gateway.clock().now()));
+        // With no floor in common, the shards' answers might hold at no one stamp.
+        request.setStamp(Math.max(floor, gateway.clock().now())).setForward(true);
       }
       ReadReply reply = gateway.reader().readLayer(request.build(), deadline);
       if (!reply.hasContention()) {

@@ -2,8 +2,9 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
@@ -35,7 +36,7 @@ final class Turns {
   private final Claim claim;
 
   /** Where it may have a turn. */
-  private final List<Span> held = new ArrayList<>(0);
+  private final Set<Span> held = new LinkedHashSet<>(0);
 
   /** It has read under a turn, and so cannot give that back. */
   private boolean inUse;
@@ -68,7 +69,8 @@ final class Turns {
         TurnRequest.newBuilder()
             .setLayer(layer)
             .setReads(Reads.newBuilder().addSpans(span))
-            .setClaim(claim.toBuilder().setHolding(keeps));
+            .setClaim(claim.toBuilder().setHolding(keeps))
+            .setBound(inUse);
     long millis = deadline.millisLeft();
     Deadline patience = deadline.within(millis - Math.min(millis / 4, RESERVE_MILLIS));
     while (!patience.passed()) {

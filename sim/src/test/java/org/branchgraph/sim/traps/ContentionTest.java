@@ -3,6 +3,7 @@ package org.branchgraph.sim.traps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,78 @@ class ContentionTest {
   @Test
   void aBacklogOfTransfersDrainsWhileNewOnesCome() {
     Seeds.run(4, world -> assertThat(play(world, 200).getLast()).isLessThan(SECONDS * 1000));
+  }
+
+  @Test
+  void aTurnHoldsUpOnlyThoseWhoWriteWhatWasRead() {
+    Stage.play(
+        stage -> {
+          stage.main.write(tx -> tx.set(stage.left, Map.of("level", 1)));
+          SimTransaction linker = stage.via(0).weak();
+          linker.get(stage.left);
+          linker.link(stage.left, "feeds", stage.right);
+          SimTransaction setter = stage.via(0).weak();
+          setter.get(stage.left);
+          setter.set(stage.left, Map.of("level", 2));
+          stage.via(2).strong().get(stage.left);
+
+          Promise<Long> set = stage.attempt(setter::commit);
+          linker.commit();
+          stage.world.sleep(20);
+
+          assertThat(set.isDone()).isFalse();
+          assertThat(set.await()).isPositive();
+        });
+  }
+
+  @Test
+  void anEntityThatIsAlwaysBeingWrittenServesManyTransfersAndStarvesNoWriter() {
+    Seeds.run(
+        4,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(6).withShards(6, 1)).client().branch("main");
+          List<String> ids = IntStream.range(0, ENTITIES).mapToObj(i -> "e" + i).toList();
+          main.write(tx -> ids.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
+          world.network().setDelay(1, 1);
+          List<Promise<Long>> edits = new ArrayList<>();
+          List<Promise<Long>> transfers = new ArrayList<>();
+          for (int i = 0; i < 3000; i++) {
+            String other = ids.get(1 + i % (ENTITIES - 1));
+            SimTransaction tx = main.weak();
+            if (i % 4 == 0) {
+              tx.link("e0", "feeds", other);
+            } else {
+              tx.set("e0", Map.of("level", i));
+            }
+            edits.add(timed(world, tx::commit));
+            if (i % 5 == 0) {
+              List<String> read = i % 2 == 0 ? List.of("e0", other) : List.of(other, "e0");
+              transfers.add(timed(world, () -> main.write(each -> raiseFirst(each, read))));
+            }
+            world.sleep(2);
+          }
+
+          assertThat(Collections.max(Promise.awaitAll(transfers))).isLessThan(300);
+          assertThat(Collections.max(Promise.awaitAll(edits))).isLessThan(100);
+          assertThat(main.<Long>read(tx -> tx.number("e0", "amount"))).isEqualTo(300);
+        });
+  }
+
+  private static Promise<Long> timed(World world, Runnable work) {
+    long began = world.millis();
+    return world
+        .lane()
+        .spawn(
+            () -> {
+              work.run();
+              return world.millis() - began;
+            });
+  }
+
+  private static void raiseFirst(SimTransaction tx, List<String> ids) {
+    var first = tx.get(Get.newBuilder().addAllIds(ids).build()).getFirst().getEntity();
+    tx.set(first.getId(), Map.of("amount", first.getProps(0).getValue().getInteger() + 1));
   }
 
   @Test

@@ -97,6 +97,23 @@ final class Stage {
     }
   }
 
+  /** What node 0 logs for the left shard in that time is lost, and then it leads again. */
+  void loseLeftsTermAfter(long millis) {
+    List.of(1, 2).forEach(other -> world.network().cut(node(0).address(), node(other).address()));
+    world.sleep(millis);
+    usurpLeft(node(1));
+    world.network().heal();
+    world.sleep(20);
+    usurpLeft(node(0));
+  }
+
+  private void usurpLeft(SimNode node) {
+    while (cluster.leaderOf(leftShard) != node) {
+      cluster.replication().usurp(leftShard, node.address());
+      world.sleep(5);
+    }
+  }
+
   /** Holds back a node's calls of one kind to one shard, and returns what ends that. */
   Runnable delay(int node, Method<?, ?> method, int shard, long millis) {
     String sender = node(node).address();

@@ -53,6 +53,26 @@ class TransactionTrapsTest {
   }
 
   @Test
+  void aDecisionThatWasLostWithItsTermUnlocksNothing() {
+    Stage.play(
+        stage -> {
+          SimTransaction reader = readThenWrite(stage.via(2), stage.left, stage.right);
+          SimBranch viaLeft = stage.via(0);
+          viaLeft.weak().get(stage.left);
+          stage.commitAbove(reader.snapshot() + 20 * Stamps.SECOND, stage.right, 0);
+          stage.delay(2, DECIDE, stage.leftShard, 20);
+          long readerStamp = reader.commit();
+          stage.drop(2, DECIDE, stage.leftShard);
+
+          stage.loseLeftsTermAfter(40);
+          SimTransaction writer = viaLeft.weak();
+          writer.set(stage.left, Map.of("level", 9));
+
+          assertThat(writer.commit()).isGreaterThan(readerStamp);
+        });
+  }
+
+  @Test
   void aReaderWaitsForAShardThatHasNotHeardTheDecision() {
     Stage.play(
         stage -> {
