@@ -23,7 +23,7 @@ import org.branchgraph.core.view.View;
 
 /**
  * Finds what a merge compares both sides with: the newest snapshot that both are known to hold, by
- * descent or through an earlier merge in either direction.
+ * descent, through an earlier merge in either direction, or through merges from an ancestor.
  */
 final class MergeBase {
   /** A snapshot of one side, and the other side's stamp at which it was merged there. */
@@ -74,7 +74,30 @@ final class MergeBase {
     List<Merged> back = merged(catalog, retained, target, sourceMarkers);
     candidates.addAll(notHeldBy(back, forth));
     candidates.addAll(notHeldBy(forth, back));
-    return candidates.stream().max(Comparator.comparingLong(View::stamp)).orElse(Delta.NOTHING);
+    return candidates.stream()
+        .max(Comparator.comparingLong(View::stamp))
+        .map(base -> advanced(catalog, retained, base, List.of(sourceMarkers, targetMarkers)))
+        .orElse(Delta.NOTHING);
+  }
+
+  /** Both sides may have merged the base's branch since; then both hold the older of the two. */
+  private static View advanced(
+      CatalogView catalog, Retained retained, View base, List<List<List<Version>>> sides) {
+    Branch branch = Snapshots.branch(catalog, base.top().id());
+    long stamp =
+        sides.stream().mapToLong(markers -> mergedUpTo(branch, markers)).min().orElseThrow();
+    return stamp > base.stamp() && retained.holds(branch, stamp)
+        ? Snapshots.view(catalog, branch, stamp)
+        : base;
+  }
+
+  private static long mergedUpTo(Branch branch, List<List<Version>> markers) {
+    return markers.stream()
+        .flatMap(List::stream)
+        .filter(marker -> marker.getKey().equals(key(branch.getId())))
+        .mapToLong(MergeBase::stamp)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Stamps of two branches do not say which merge came later, since either may run ahead. */

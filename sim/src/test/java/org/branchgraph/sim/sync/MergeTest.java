@@ -139,6 +139,31 @@ class MergeTest {
   }
 
   @Test
+  void forksThatBothTookTheirParentsChangesStartFromTheOlderOfThoseMerges() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withRetention(5000));
+          site.populate("main", "r", 2);
+          SimBranch main = site.branch("main");
+          main.forkMany(List.of("wet", "dry"), 0);
+          main.write(tx -> List.of("r0", "r1").forEach(id -> tx.set(id, Map.of("flow", 5))));
+          merge(site, "main", "wet", Side.NEITHER);
+          main.write(tx -> tx.set("r0", Map.of("flow", 0)));
+          merge(site, "main", "dry", Side.NEITHER);
+          site.branch("wet").write(tx -> tx.set("r1", Map.of("flow", 6)));
+          site.age();
+
+          List<String> way = world.seed() % 2 == 0 ? List.of("wet", "dry") : List.of("dry", "wet");
+          assertThat(merge(site, way.get(0), way.get(1), Side.NEITHER).getConflictsList())
+              .isEmpty();
+          Graph merged = site.graph(way.get(1));
+          assertThat(Stream.of("r0", "r1").map(id -> merged.entities().get(id).number("flow")))
+              .containsExactly(0L, 6L);
+        });
+  }
+
+  @Test
   void mergesInBothDirectionsAtOnceLeaveOneBase() {
     Site.play(
         24,
