@@ -4,10 +4,11 @@ import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime, timezone
+from functools import partial
 from typing import Any
 
 from branchgraph import _values
-from branchgraph._errors import Error
+from branchgraph._errors import Error, OutcomeUnknown, Unavailable
 from branchgraph._nodes import Nodes
 from branchgraph._pages import pages
 from branchgraph._values import Link, decode_link, decode_props
@@ -157,11 +158,7 @@ def merge(nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: b
         dry_run=bool(dry_run),
         request_id=secrets.randbits(64),
     )
-    timeout = max(nodes.config.timeout, _MERGE_TIMEOUT)
-    while True:
-        reply = nodes.call("Merges/Merge", request, merge_pb2.MergeResult, timeout)
-        if not reply.HasField("progress"):
-            break
+    reply = _see_through(nodes, request)
     conflicts = [
         {field.name: getattr(conflict, field.name) for field in conflict.DESCRIPTOR.fields}
         for conflict in reply.conflicts
@@ -172,6 +169,18 @@ def merge(nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: b
     if result.stamp is None and not dry_run:
         raise MergeConflict(result)
     return result
+
+
+def _see_through(nodes: Nodes, request: merge_pb2.MergeRequest) -> merge_pb2.MergeResult:
+    timeout = max(nodes.config.timeout, _MERGE_TIMEOUT)
+    ask = partial(nodes.call, "Merges/Merge", request, merge_pb2.MergeResult, timeout)
+    reply = ask()
+    try:
+        while reply.HasField("progress"):
+            reply = ask()
+    except Unavailable as error:
+        raise OutcomeUnknown(f"the merge may still finish; run it again. Cause: {error}") from None
+    return reply
 
 
 def rows(nodes: Nodes, branches: list[str], ids: list[str], props: list[str]) -> list[Row]:

@@ -9,7 +9,6 @@ import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.client.Database;
-import org.branchgraph.pump.Merger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,7 +60,7 @@ final class MergeCommand implements Callable<Integer> {
             .setRequestId(new SecureRandom().nextLong())
             .build();
     try (Database db = client.connect()) {
-      MergeResult result = Merger.merge(db::call, request, this::show);
+      MergeResult result = db.merge(request, this::show);
       boolean stopped = result.getConflictCount() > 0 && prefer == null;
       List<Conflict> conflicts =
           result.getConflictsList().stream().map(MergeCommand::conflict).toList();

@@ -28,7 +28,6 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Inspector;
-import org.branchgraph.pump.Merger;
 import org.jspecify.annotations.Nullable;
 
 /** A branch of the graph. May be shared between threads. */
@@ -206,7 +205,7 @@ public final class Branch {
   public MergeResult mergeInto(Branch target, MergeRequest.Side prefer) {
     var request = MergeRequest.newBuilder().setSource(name()).setTarget(target.name());
     request.setPrefer(prefer).setRequestId(Database.newRequestId());
-    MergeResult result = Merger.merge(database::call, request.build(), progress -> {});
+    MergeResult result = database.merge(request.build(), progress -> {});
     target.route.committed(result.getStamp());
     return result;
   }

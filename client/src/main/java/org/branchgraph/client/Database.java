@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
@@ -20,9 +22,13 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Merger;
 import org.branchgraph.pump.Workers;
 
 /**
@@ -178,6 +184,19 @@ public final class Database implements AutoCloseable {
         }
       }
       attempts.pause().join();
+    }
+  }
+
+  /** As {@link Branch#mergeInto}, with all options. The request must have a random id. */
+  public MergeResult merge(MergeRequest request, Consumer<MergeProgress> progress) {
+    var underWay = new AtomicBoolean();
+    try {
+      return Merger.merge(this::call, request, progress.andThen(unused -> underWay.set(true)));
+    } catch (UnavailableException e) {
+      throw underWay.get()
+          ? new OutcomeUnknownException(
+              "the merge may still finish; run it again. Cause: " + e.getMessage(), null)
+          : e;
     }
   }
 

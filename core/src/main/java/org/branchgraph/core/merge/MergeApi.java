@@ -66,7 +66,8 @@ public final class MergeApi {
     boolean begun = job != null && job.getRequestId() == request.getRequestId();
     // A held target could not take a small merge either.
     boolean held = job != null && job.getEpoch() != 0;
-    if (!begun && !held && Landing.endingOf(catalog, request.getRequestId()) == null) {
+    boolean ended = Landing.endingOf(catalog, request.getRequestId()) != null;
+    if (!begun && !held && !ended) {
       Branch source = gateway.views().branch(request.getSource(), deadline);
       check(request, source, target);
       Optional<MergeResult> result =
@@ -74,6 +75,9 @@ public final class MergeApi {
       if (result.isPresent()) {
         return result.get();
       }
+    } else if (!ended && !gateway.catalog().isInReach()) {
+      // Never from the call that began the job, whose caller must learn that it is under way.
+      throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
     }
     return follow(request.getRequestId(), target.getId(), deadline.within(REPORT_MILLIS));
   }
@@ -134,9 +138,6 @@ public final class MergeApi {
       } else if (ending != null) {
         throw Failure.Kind.valueOf(ending.getFailure()).because(ending.getReason());
       } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {
-        if (!gateway.catalog().isInReach()) {
-          throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
-        }
         Job job = Driver.jobOn(catalog, target);
         return MergeResult.newBuilder()
             .setProgress(
