@@ -17,7 +17,7 @@ final class BackupCommand extends BulkCommand {
       names = "--branch",
       paramLabel = "B",
       description = "A branch, or a glob; may be repeated. Default: all but mirrors.")
-  private List<String> branches = List.of("*");
+  private List<String> branches = BranchOption.ALL;
 
   @Option(
       names = "--since",
@@ -28,10 +28,17 @@ final class BackupCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
-    Pump pump = new Pump(db::call, Transfer.workers());
-    Pump.Result written =
-        new BackupFolder(folder)
-            .fill(() -> pump.export(folder, branches, since, 0, transfer::progress));
+    BackupFolder backup = new BackupFolder(folder);
+    Pump.Result written = backup.fill(() -> export(db, backup, transfer));
     transfer.report("Backed up", written.moved(), written.branches());
+  }
+
+  private Pump.Result export(Database db, BackupFolder backup, Transfer transfer) {
+    Pump pump = new Pump(db::call, Transfer.workers());
+    Pump.Result written = pump.export(folder, branches, since, 0, transfer::progress);
+    if (branches.equals(BranchOption.ALL)) {
+      backup.list(written.branches());
+    }
+    return written;
   }
 }

@@ -22,7 +22,7 @@ final class CheckCommand implements Callable<Integer> {
       names = "--branch",
       paramLabel = "B",
       description = "The branch, or a glob; may be repeated. Default: all.")
-  private List<String> branches = List.of("*");
+  private List<String> branches = BranchOption.ALL;
 
   @Mixin private ClientOptions client;
   @Mixin private Output output;

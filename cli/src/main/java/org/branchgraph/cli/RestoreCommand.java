@@ -1,7 +1,9 @@
 package org.branchgraph.cli;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import org.branchgraph.api.HeldBranch;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
@@ -37,7 +39,22 @@ final class RestoreCommand extends BulkCommand {
           "the backup is not whole: %s. Run restore again with all its files"
               .formatted(applied.unpublished().getFirst().getReason()));
     }
+    folders.stream()
+        .flatMap(folder -> new BackupFolder(folder).contents().stream())
+        .max(Comparator.comparingLong(BackupFolder.Contents::stamp))
+        .ifPresent(last -> dropDeleted(db, cluster, last));
     transfer.report("Restored", applied.moved(), cluster.restore());
+  }
+
+  /** An earlier backup has branches that were deleted before the last. */
+  private static void dropDeleted(Database db, Partner cluster, BackupFolder.Contents last) {
+    for (HeldBranch held : cluster.holdings().getBranchesList()) {
+      if (!held.getName().isEmpty()
+          && !last.branches().contains(held.getName())
+          && held.getPublishedList().getLast() < last.stamp()) {
+        db.deleteBranch(STAGE + "/" + held.getName());
+      }
+    }
   }
 
   /** The cluster checks this too, but only after everything has been loaded. */

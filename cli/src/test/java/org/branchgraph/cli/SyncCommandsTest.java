@@ -142,6 +142,40 @@ class SyncCommandsTest {
   }
 
   @Test
+  void restoreLeavesOutABranchThatWasDeletedBeforeTheLastBackupButNotItsFork() {
+    Branch draft = db.branch("main").fork("draft");
+    set(draft, 20);
+    Branch heir = draft.fork("heir");
+    long first = on(source, "backup", "--out", dir.resolve("full")).get("stamp").asLong();
+    db.deleteBranch("draft");
+    heir.fork("late");
+    on(source, "backup", "--out", dir.resolve("later"), "--since", first);
+    heir.fork("latest");
+    on(source, "backup", "--out", dir.resolve("one"), "--branch", "latest", "--since", first);
+
+    try (LocalCluster fresh = oneNode()) {
+      on(fresh, "restore", dir.resolve("later"), dir.resolve("one"), dir.resolve("full"));
+      assertThat(on(fresh, "branch", "list").findValuesAsText("name"))
+          .contains("main", "heir", "late", "latest")
+          .noneMatch(name -> name.contains("draft"));
+      on(fresh, "gc", "run");
+      for (String name : List.of("heir", "late", "latest")) {
+        assertThat(digest(fresh, name)).isEqualTo(digest(source, name));
+        on(fresh, "put", "reach/2", "flow=0.5", "--branch", name);
+      }
+      assertThat(on(fresh, "check").get("ok").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
+  void branchCalledStarHidesNoOtherFromABackup() {
+    db.branch("main").fork("*");
+    JsonNode backup = on(source, "backup", "--out", dir);
+    db.deleteBranch("*");
+    assertThat(backup.get("branches")).extracting(JsonNode::asText).contains("main", "*");
+  }
+
+  @Test
   void restoreRefusesABackupThatWasCutShortButNotOneThatATypoLeftAlone() {
     on(source, "backup", "--out", dir, "--branch", "main");
     Cli typo = Cli.run("backup", "--config", source.clientConfig(), "--out", dir, "--branch", "x");
