@@ -12,6 +12,7 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -168,6 +170,23 @@ class GrpcServerTest {
     session.write("");
     assertThatThrownBy(session::read).isInstanceOf(StatusException.class);
     assertThat(streamClosed.tryAcquire(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aMessageOverTheLimitEndsOnlyItsOwnCall() throws Exception {
+    var session = TransactionsGrpc.newBlockingV2Stub(with(TOKEN)).session();
+    session.write(askingFor(0));
+    session.read();
+    var departures = new AtomicInteger();
+    channel.notifyWhenStateChanged(ConnectivityState.READY, departures::incrementAndGet);
+
+    String huge = "x".repeat(2 * LARGE_BYTES);
+    for (int i = 0; i < 5; i++) {
+      assertThatThrownBy(() -> retire(with(TOKEN), huge)).hasMessageContaining("EXHAUSTED");
+      session.write(askingFor(0));
+      assertThat(session.read().getRepliesCount()).isOne();
+    }
+    assertThat(departures).hasValue(0);
   }
 
   @Test

@@ -100,9 +100,10 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
     return trailers;
   }
 
+  /** A status of ours would displace gRPC's own, or follow it and so break the whole connection. */
   @Override
   public final void onCancel() {
-    lane.execute(() -> close(Status.CANCELLED, new Metadata()));
+    lane.execute(() -> end(Status.CANCELLED));
   }
 
   /** gRPC ends a call this way too when it could not parse a message. */
@@ -113,8 +114,14 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
 
   private void close(Status status, Metadata trailers) {
     if (!over) {
-      over = true;
       call.close(status, trailers);
+      end(status);
+    }
+  }
+
+  private void end(Status status) {
+    if (!over) {
+      over = true;
       ended(status);
     }
   }
