@@ -73,11 +73,21 @@ def test_bad_input_is_refused_at_the_call(db: Database, call: Work) -> None:
         call(db.branch("main").transaction("weak"))
 
 
+def test_a_request_over_the_limit_ends_no_other_transaction(branch: Branch) -> None:
+    bystander = branch.transaction("weak")
+    assert bystander.get("a") is not None
+    with pytest.raises(InvalidArgument, match="95 MiB"):
+        branch.transaction("weak").get("x" * (100 << 20))
+    assert bystander.get("root") is not None
+
+
 def test_bad_settings_are_refused(tmp_path: Path, branch: Branch) -> None:
     with pytest.raises(InvalidArgument, match="cannot read"):
         branchgraph.connect(tmp_path / "client.json")
     with pytest.raises(InvalidArgument, match="host:port"):
         branchgraph.connect(nodes=["127.0.0.1"])
+    with pytest.raises(InvalidArgument, match="token"):
+        branchgraph.connect(nodes=["127.0.0.1:1"], token="x" * 20_000)
     with pytest.raises(InvalidArgument, match="'strong' or 'weak'"):
         branch.transaction("medium")  # type: ignore[arg-type]
     with pytest.raises(InvalidArgument), branch.transaction(at=set_flow(branch, 2)) as tx:

@@ -12,7 +12,7 @@ from branchgraph import _values
 from branchgraph._errors import InvalidArgument
 
 _ADDRESS = re.compile(r"([\w.-]+|\[[\w:.%]+]):\d{1,5}", re.ASCII)
-_TOKEN = re.compile(r"[!-~]*")
+_TOKEN = re.compile(r"[!-~]{0,4096}")
 _TIMEOUT_MAX = 24 * 86_400
 
 

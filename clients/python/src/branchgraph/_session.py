@@ -11,7 +11,7 @@ import grpc
 from google.protobuf.message import Message
 
 from branchgraph._config import Config
-from branchgraph._errors import Error, NodeLost, from_rpc
+from branchgraph._errors import Error, InvalidArgument, NodeLost, from_rpc
 from branchgraph.v1.transactions_pb2 import Replies, Reply, Request, Requests
 
 M = TypeVar("M", bound=Message)
@@ -22,6 +22,8 @@ _PING_WHEN_IDLE = 5.0
 _SILENT_AFTER = 0.75
 _DEAD_AFTER = 30.0
 _BATCH_BYTES = 256 << 10
+# Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
+_REQUEST_BYTES_MAX = 95 << 20
 _PING = b""  # An empty batch.
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 128 << 20),
@@ -157,7 +159,10 @@ class Session:
         self._stream.cancel()
 
     def _send(self, request: Request) -> None:
-        self._outbox.put(Requests(requests=(request,)).SerializeToString())
+        batch = Requests(requests=(request,)).SerializeToString()
+        if len(batch) > _REQUEST_BYTES_MAX:
+            raise InvalidArgument("a request holds at most 95 MiB; ask for less")
+        self._outbox.put(batch)
 
     def _await(self, wait: Callable[[float], bool], deadline: float, movable: bool) -> None:
         deadline -= 0.02  # The error is due within the timeout, not just after it.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record Config(
     List<String> nodes, String token, String ca, boolean pinned, Duration timeout, int streams) {
   private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+|\\[[\\w:.%]+]):\\d{1,5}");
-  private static final Pattern TOKEN = Pattern.compile("\\p{Graph}*");
+  private static final Pattern TOKEN = Pattern.compile("\\p{Graph}{0,4096}");
 
   private record ClientJson(
       @Nullable List<String> nodes, @Nullable String token, @Nullable String ca) {}

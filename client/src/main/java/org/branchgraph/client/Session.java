@@ -35,6 +35,10 @@ final class Session extends ClientCall.Listener<Answers> {
   private static final int BUSY_CALLS = 8;
   private static final int BACKLOG_CALLS_MIN = 1024;
   private static final int BATCH_BYTES = 256 << 10;
+
+  /** Over a batch of more than 96 MiB a node would end the stream, with all its transactions. */
+  private static final int REQUEST_BYTES_MAX = 95 << 20;
+
   private static final long TICK = MILLISECONDS.toNanos(50);
   private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
   private static final long PING_WHEN_IDLE = SECONDS.toNanos(5);
@@ -174,6 +178,12 @@ final class Session extends ClientCall.Listener<Answers> {
       if (builder.hasCommit()) {
         builder.getCommitBuilder().getIdBuilder().setSent(clusterNow);
       }
+      Request request = builder.build();
+      if (request.getSerializedSize() > REQUEST_BYTES_MAX) {
+        calls.decrementAndGet();
+        call.failed(new InvalidArgumentException("a request holds at most 95 MiB; ask for less"));
+        continue;
+      }
       if (builder.hasRollback()) {
         calls.decrementAndGet();
       } else {
@@ -181,7 +191,6 @@ final class Session extends ClientCall.Listener<Answers> {
         loop.count(1);
       }
       call.sent = true;
-      Request request = builder.build();
       bytes += request.getSerializedSize();
       batch.addRequests(request);
     }

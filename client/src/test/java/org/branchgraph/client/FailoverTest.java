@@ -68,6 +68,17 @@ class FailoverTest {
   }
 
   @Test
+  void aRequestOverTheLimitIsNotSent() {
+    try (Transaction tx = branch.transaction(Isolation.WEAK)) {
+      assertThatThrownBy(() -> tx.linksFrom("a", "x".repeat(100 << 20)).iterator().hasNext())
+          .isInstanceOf(InvalidArgumentException.class)
+          .hasMessageContaining("95 MiB");
+    }
+    write();
+    assertThat(first.received).hasSize(1);
+  }
+
+  @Test
   void aLostReplyIsResolvedElsewhereAndNeverSentAgain() {
     first.script = request -> CRASH;
     second.script = request -> committed(9);
