@@ -25,7 +25,13 @@ final class LinkCache {
 
   record Key(int branch, String id) {}
 
-  record Held(LinksVersion version, LinkList links) {}
+  record Held(LinksVersion version, LinkList links) {
+    boolean isAsAt(LinksVersion other) {
+      return version.getOrigin() == other.getOrigin()
+          && version.getUnchangedSince() <= other.getStamp()
+          && other.getStamp() <= version.getStamp();
+    }
+  }
 
   private final Cache<Key, Held> lists;
   private final ConcurrentMap<Key, CompletableFuture<Boolean>> loads = new ConcurrentHashMap<>();

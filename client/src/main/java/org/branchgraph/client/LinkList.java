@@ -4,7 +4,6 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -47,7 +46,8 @@ final class LinkList extends AbstractList<Link> implements RandomAccess {
   }
 
   static LinkList of(List<Link> ordered) {
-    return new LinkList(new Link[0][], new int[1], 0).replace(0, 0, ordered, bytesOf(ordered));
+    LinkList empty = new LinkList(new Link[0][], new int[1], 0);
+    return empty.replace(0, 0, ordered.toArray(new Link[0]), bytesOf(ordered));
   }
 
   /** About how much memory it keeps. */
@@ -71,14 +71,18 @@ final class LinkList extends AbstractList<Link> implements RandomAccess {
       return replacement == null ? this : of(List.of(replacement));
     }
     int index = chunkOf(name);
-    int found = Arrays.binarySearch(chunks[index], name, ORDER);
-    List<Link> links = new ArrayList<>(Arrays.asList(chunks[index]));
-    long more = found < 0 ? 0 : -bytesOf(links.remove(found));
+    Link[] chunk = chunks[index];
+    int found = Arrays.binarySearch(chunk, name, ORDER);
+    int at = found < 0 ? -found - 1 : found;
+    int gone = found < 0 ? 0 : 1;
+    int added = replacement == null ? 0 : 1;
+    Link[] links = Arrays.copyOf(chunk, chunk.length + added - gone);
+    System.arraycopy(chunk, at + gone, links, at + added, chunk.length - at - gone);
     if (replacement != null) {
-      links.add(found < 0 ? -found - 1 : found, replacement);
-      more += bytesOf(replacement);
+      links[at] = replacement;
     }
-    return replace(index, index + 1, links, more);
+    long moreBytes = bytesOf(replacement) - (found < 0 ? 0 : bytesOf(chunk[found]));
+    return replace(index, index + 1, links, moreBytes);
   }
 
   /** The last chunk that starts at or before the link, or else the first. */
@@ -88,18 +92,18 @@ final class LinkList extends AbstractList<Link> implements RandomAccess {
   }
 
   /** The list with these links in place of a range of chunks. */
-  private LinkList replace(int from, int to, List<Link> links, long moreBytes) {
-    int pieces = links.isEmpty() ? 0 : Math.max(1, links.size() / CHUNK_LINKS);
+  private LinkList replace(int from, int to, Link[] links, long moreBytes) {
+    int pieces = links.length == 0 ? 0 : Math.max(1, links.length / CHUNK_LINKS);
     Link[][] edited = Arrays.copyOf(chunks, chunks.length + pieces - (to - from));
     System.arraycopy(chunks, to, edited, from + pieces, chunks.length - to);
     int[] offsets = Arrays.copyOf(starts, edited.length + 1);
     for (int i = 0, taken = 0; i < pieces; i++) {
-      int end = taken + (links.size() - taken) / (pieces - i);
-      edited[from + i] = links.subList(taken, end).toArray(new Link[0]);
+      int end = taken + (links.length - taken) / (pieces - i);
+      edited[from + i] = pieces == 1 ? links : Arrays.copyOfRange(links, taken, end);
       offsets[from + i] = starts[from] + taken;
       taken = end;
     }
-    int moreLinks = links.size() - (starts[to] - starts[from]);
+    int moreLinks = links.length - (starts[to] - starts[from]);
     for (int i = to; i < starts.length; i++) {
       offsets[from + pieces + i - to] = starts[i] + moreLinks;
     }

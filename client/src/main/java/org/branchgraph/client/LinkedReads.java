@@ -97,8 +97,7 @@ final class LinkedReads {
     Entity entity = found.entity();
     LinksVersion version = answer.linksVersion;
     if (held != null && entity != null && found.changes() != null) {
-      return completedFuture(
-          linked(entity, kept(key, version, held.links().with(found.changes()))));
+      return completedFuture(linked(entity, changed(key, held, found.changes(), version)));
     } else if (held != null && version != null) {
       cache.forget(key, held);
     }
@@ -123,6 +122,15 @@ final class LinkedReads {
                   .thenCompose(again -> complete(key, loaded, again, 0, false));
         };
     return load == null ? next.get() : load.thenCompose(over -> next.get());
+  }
+
+  private List<Link> changed(
+      Key key, Held held, Answer.Changes changes, @Nullable LinksVersion version) {
+    // The reads that are under way together get much the same changes, and often the same stamp.
+    Held latest = cache.get(key);
+    return latest != null && version != null && latest.isAsAt(version)
+        ? latest.links()
+        : kept(key, version, held.links().with(changes));
   }
 
   private List<Link> whole(Key key, @Nullable LinksVersion version, List<Link> links) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -98,6 +100,12 @@ final class Heads {
       }
     }
     return all;
+  }
+
+  /** Whether a record that was just read is known to have no version up to the stamp. */
+  boolean isNewAfter(int layer, PageCursor record, long stamp) {
+    ByteString key = record.key();
+    return head(sides(layer), Side.of(record.part())).isNewAfter((int) Keys.hash(key), key, stamp);
   }
 
   /** To be told of everything that the replica writes. */

@@ -123,7 +123,9 @@ final class LayerScan {
     Heads heads = usesCache ? replica.headsFor(request.getLayer(), span) : null;
     Heads.Present present =
         heads == null ? null : heads.read(request.getLayer(), span, since, room());
-    if (present == null || (present.newest() > stamp && !isWorthRewinding(present))) {
+    if (heads == null
+        || present == null
+        || (present.newest() > stamp && !isWorthRewinding(heads, present))) {
       int visitedBefore = visited;
       Page stored = readStore(span);
       if (usesCache && heads == null) {
@@ -132,7 +134,7 @@ final class LayerScan {
       return stored;
     }
     boolean asItIs = present.newest() <= stamp && !request.getContent();
-    Page page = asItIs ? present.page() : completed(present.page());
+    Page page = asItIs ? present.page() : completed(heads, present.page());
     visited += page.getCount();
     bytes += page.getRecords().size();
     return page;
@@ -142,22 +144,30 @@ final class LayerScan {
    * Whether looking up the newer records beats a scan. With a fixed bound, reads of a long and busy
    * entity would all become scans once they ran late, and so stay late.
    */
-  private boolean isWorthRewinding(Heads.Present present) {
+  private boolean isWorthRewinding(Heads heads, Heads.Present present) {
     Page page = present.page();
-    int newer = 0;
+    int lookUps = 0;
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-      newer += record.stamp() > stamp ? 1 : 0;
+      lookUps += record.stamp() > stamp && mayHaveOlder(heads, record) ? 1 : 0;
     }
     int steps = since == 0 ? page.getCount() : present.among();
-    return newer <= Math.max(FEW_REWOUND, steps / STEPS_PER_LOOK_UP);
+    return lookUps <= Math.max(FEW_REWOUND, steps / STEPS_PER_LOOK_UP);
+  }
+
+  private boolean mayHaveOlder(Heads heads, PageCursor record) {
+    return since < stamp && !heads.isNewAfter(request.getLayer(), record, stamp);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */
-  private Page completed(Page present) {
+  private Page completed(Heads heads, Page present) {
     PageWriter page = new PageWriter(present.getRecords().size());
     for (PageCursor record = PageCursor.of(present); record.valid(); record.next()) {
       if (record.stamp() > stamp) {
-        rewind(record.key(), page);
+        newest = Math.max(newest, record.stamp());
+        validUntil = stamp;
+        if (mayHaveOlder(heads, record)) {
+          rewind(record.key(), page);
+        }
       } else if (request.getContent() && record.isLive() && record.part() == Part.CONTENT) {
         addWithContent(page, record.key(), record.stamp(), record.value());
       } else {
@@ -167,9 +177,15 @@ final class LayerScan {
     return page.build(present.getResume());
   }
 
+  /** One seek, however often the record has been written. */
   private void rewind(ByteString key, PageWriter page) {
-    try (Cursor cursor = replica.store.scan(Spans.stored(request.getLayer(), Spans.of(key)))) {
-      readRecord(cursor, cursor.key(), page);
+    int layer = request.getLayer();
+    KeyRange wanted =
+        new KeyRange(Column.GRAPH, Keys.stored(layer, key, stamp), Keys.stored(layer, key, since));
+    try (Cursor cursor = replica.store.scan(wanted)) {
+      if (cursor.valid()) {
+        add(page, cursor.key(), cursor.value());
+      }
     }
   }
 

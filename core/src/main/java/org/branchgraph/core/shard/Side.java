@@ -25,8 +25,12 @@ enum Side {
   }
 
   static Side of(byte[] stored) {
-    byte part = Keys.storedPart(stored).code();
-    return part < STATE.endPart ? STATE : part < OUTGOING.endPart ? OUTGOING : INCOMING;
+    return of(Keys.storedPart(stored));
+  }
+
+  static Side of(Part part) {
+    byte code = part.code();
+    return code < STATE.endPart ? STATE : code < OUTGOING.endPart ? OUTGOING : INCOMING;
   }
 
   /** A bound above the entity's records on the same side as this one. */

@@ -49,6 +49,21 @@ class LongEntityTest {
   }
 
   @Test
+  void linksAddedSinceALateReadCostItNothingInTheStore() {
+    Stage.playOnce(
+        stage -> {
+          Set<String> keys = new TreeSet<>();
+          edit(stage, keys, LINKS, 0);
+          SimTransaction late = stage.via(LEADER).weak();
+          Set<String> then = Set.copyOf(keys);
+          requireLinks(stage, late, then);
+          edit(stage, keys, LINKS / 5, 0);
+
+          assertThat(stepsOfReads(stage, LEADER, late, then)).isLessThan(LINKS / 5);
+        });
+  }
+
+  @Test
   void whatAFollowerKeepsFollowsEditsNewLeadersAndSplits() {
     Stage.play(
         stage -> {
