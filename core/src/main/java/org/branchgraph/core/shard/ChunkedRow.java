@@ -2,10 +2,8 @@ package org.branchgraph.core.shard;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
@@ -19,19 +17,12 @@ import org.branchgraph.core.graph.Span;
  */
 final class ChunkedRow {
   private static final int CHUNK_BYTES_MAX = 4 << 10;
-  private static final int FIRST_STAMPS_MAX = 2048;
-  private static final int RECORDS_PER_FIRST_STAMP = 4;
-  private static final int FIRST_STAMP_BYTES = 128;
 
   /** None is empty. */
   private final List<byte[]> chunks = new ArrayList<>();
 
   /** Each chunk's newest stamp again, side by side, since the chunks lie all over the heap. */
   private final LongArrayList stamps = new LongArrayList();
-
-  /** The lowest stamp of each of the last records to be added, which spares late reads a seek. */
-  private final Object2LongLinkedOpenHashMap<ByteString> firstStamps =
-      new Object2LongLinkedOpenHashMap<>(0);
 
   private long newest;
   private int bytes;
@@ -51,7 +42,7 @@ final class ChunkedRow {
   }
 
   int bytes() {
-    return bytes + firstStamps.size() * FIRST_STAMP_BYTES;
+    return bytes;
   }
 
   int count() {
@@ -84,26 +75,8 @@ final class ChunkedRow {
     return page.build(resume);
   }
 
-  /** Whether the record is known to have no version up to the stamp. */
-  boolean isNewAfter(ByteString key, long stamp) {
-    return firstStamps.getLong(key) > stamp;
-  }
-
-  /** As {@link Row#with}, for a version that has just been written. */
+  /** As {@link Row#with}. */
   void put(byte[] key, byte[] value) {
-    int before = count;
-    uncover(key, value);
-    ByteString record = Keys.recordKey(key);
-    if (count > before || firstStamps.getLong(record) > Keys.stamp(key)) {
-      firstStamps.put(record, Keys.stamp(key));
-    }
-    if (firstStamps.size() > Math.min(count / RECORDS_PER_FIRST_STAMP, FIRST_STAMPS_MAX)) {
-      firstStamps.removeFirstLong();
-    }
-  }
-
-  /** As {@link Row#with}, for a version that may not be its record's first. */
-  void uncover(byte[] key, byte[] value) {
     int index = chunkOf(Row.keyOf(key));
     replace(index, Row.with(chunk(index), key, value));
   }
@@ -115,7 +88,6 @@ final class ChunkedRow {
       return false;
     }
     replace(index, Row.without(chunk(index), key));
-    firstStamps.removeLong(Keys.recordKey(key));
     return true;
   }
 

@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -12,7 +11,6 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -40,6 +38,7 @@ final class Heads {
   private static final Side[] SIDES = Side.values();
 
   final Presence presence;
+  final RecentPast past;
 
   private final Lane lane;
   private final Store store;
@@ -56,6 +55,7 @@ final class Heads {
    */
   Heads(Lane lane, Store store, @Nullable Shard surveyed, LongSupplier budgetBytes) {
     presence = new Presence(lane, budgetBytes);
+    past = new RecentPast(budgetBytes);
     this.lane = lane;
     this.store = store;
     this.surveyed = surveyed;
@@ -102,12 +102,6 @@ final class Heads {
     return all;
   }
 
-  /** Whether a record that was just read is known to have no version up to the stamp. */
-  boolean isNewAfter(int layer, PageCursor record, long stamp) {
-    ByteString key = record.key();
-    return head(sides(layer), Side.of(record.part())).isNewAfter((int) Keys.hash(key), key, stamp);
-  }
-
   /** To be told of everything that the replica writes. */
   void written(Batch batch) {
     presence.written(batch);
@@ -115,15 +109,14 @@ final class Heads {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) -> {
           LayerHead[] sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
-          if (sides != null && presence.isLoad(Keys.layer(key), batch)) {
-            head(sides, Side.of(key)).putWithoutAdding(hashOf(key), key, value);
-          } else if (sides != null) {
-            head(sides, Side.of(key)).put(hashOf(key), key, value);
+          if (sides != null) {
+            put(head(sides, Side.of(key)), key, value, batch);
           }
         }
         case Batch.Delete(Column column, byte[] key) -> {
           LayerHead[] sides = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
           if (sides != null) {
+            past.delete(key);
             head(sides, Side.of(key)).delete(hashOf(key), key);
           }
         }
@@ -132,6 +125,7 @@ final class Heads {
             int first = Keys.layer(range.from());
             int last = Keys.layerAt(ByteBuffer.wrap(range.to()).getLong() - 1);
             layers.keySet().removeIf(layer -> layer >= first && layer <= last);
+            past.clear();
           }
         }
       }
@@ -139,9 +133,19 @@ final class Heads {
     keepBudget();
   }
 
+  private void put(LayerHead head, byte[] key, byte[] value, Batch batch) {
+    past.put(key, value, head);
+    if (presence.isLoad(Keys.layer(key), batch)) {
+      head.putWithoutAdding(hashOf(key), key, value);
+    } else {
+      head.put(hashOf(key), key, value);
+    }
+  }
+
   /** Frees the memory and ends the surveys. */
   void close() {
     layers.clear();
+    past.clear();
   }
 
   private LayerHead[] sides(int layer) {

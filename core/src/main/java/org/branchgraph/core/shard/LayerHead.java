@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-import com.google.protobuf.ByteString;
 import java.util.function.IntConsumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageWriter;
@@ -64,10 +63,6 @@ final class LayerHead {
             Row.page(packed, span, since, limit), Row.newest(packed), Row.count(packed));
   }
 
-  boolean isNewAfter(int hash, ByteString key, long stamp) {
-    return rows.get(hash) instanceof ChunkedRow chunked && chunked.isNewAfter(key, stamp);
-  }
-
   void put(int hash, byte[] key, byte[] value) {
     Object row = known(hash);
     if (row instanceof ChunkedRow chunked) {
@@ -99,7 +94,7 @@ final class LayerHead {
         // An older version may show again. Looking it up spares reading the whole row.
         try (Cursor older = store.scan(Spans.stored(layer, Spans.of(Keys.recordKey(key))))) {
           if (older.valid()) {
-            chunked.uncover(older.key(), older.value());
+            chunked.put(older.key(), older.value());
           }
         }
         resized(hash, chunked, before);

@@ -13,6 +13,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.Column;
@@ -53,7 +54,7 @@ final class LayerScan {
     this.request = request;
     this.stamp = stamp;
     // What forks inherit has a cache of its own, and is seldom the present state.
-    usesCache = !request.getPinned() && !request.getHistory();
+    usesCache = !request.getPinned() && !request.getHistory() && !request.getSuperseded();
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */
@@ -148,14 +149,17 @@ final class LayerScan {
     Page page = present.page();
     int lookUps = 0;
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-      lookUps += record.stamp() > stamp && mayHaveOlder(heads, record) ? 1 : 0;
+      lookUps += record.stamp() > stamp && remembered(heads, record) == null ? 1 : 0;
     }
     int steps = since == 0 ? page.getCount() : present.among();
     return lookUps <= Math.max(FEW_REWOUND, steps / STEPS_PER_LOOK_UP);
   }
 
-  private boolean mayHaveOlder(Heads heads, PageCursor record) {
-    return since < stamp && !heads.isNewAfter(request.getLayer(), record, stamp);
+  /** What a newer record was at the stamp, if memory has that, or if it cannot be wanted. */
+  private @Nullable Version remembered(Heads heads, PageCursor record) {
+    return since >= stamp
+        ? Version.getDefaultInstance()
+        : heads.past.at(request.getLayer(), record.key(), stamp);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */
@@ -165,9 +169,7 @@ final class LayerScan {
       if (record.stamp() > stamp) {
         newest = Math.max(newest, record.stamp());
         validUntil = stamp;
-        if (mayHaveOlder(heads, record)) {
-          rewind(record.key(), page);
-        }
+        rewind(heads, record, page);
       } else if (request.getContent() && record.isLive() && record.part() == Part.CONTENT) {
         addWithContent(page, record.key(), record.stamp(), record.value());
       } else {
@@ -177,8 +179,22 @@ final class LayerScan {
     return page.build(present.getResume());
   }
 
+  private void rewind(Heads heads, PageCursor record, PageWriter page) {
+    Version then = remembered(heads, record);
+    if (then == null) {
+      lookUp(record.key(), page);
+    } else if (then.getStamp() <= since) {
+      return;
+    } else if (request.getContent() && then.hasValue() && record.part() == Part.CONTENT) {
+      addWithContent(page, record.key(), then.getStamp(), then.getValue());
+    } else {
+      ByteString value = then.hasValue() ? then.getValue() : null;
+      page.add(record.key(), then.getStamp(), value, ByteString.EMPTY);
+    }
+  }
+
   /** One seek, however often the record has been written. */
-  private void rewind(ByteString key, PageWriter page) {
+  private void lookUp(ByteString key, PageWriter page) {
     int layer = request.getLayer();
     KeyRange wanted =
         new KeyRange(Column.GRAPH, Keys.stored(layer, key, stamp), Keys.stored(layer, key, since));

@@ -25,12 +25,8 @@ enum Side {
   }
 
   static Side of(byte[] stored) {
-    return of(Keys.storedPart(stored));
-  }
-
-  static Side of(Part part) {
-    byte code = part.code();
-    return code < STATE.endPart ? STATE : code < OUTGOING.endPart ? OUTGOING : INCOMING;
+    byte part = Keys.storedPart(stored).code();
+    return part < STATE.endPart ? STATE : part < OUTGOING.endPart ? OUTGOING : INCOMING;
   }
 
   /** A bound above the entity's records on the same side as this one. */

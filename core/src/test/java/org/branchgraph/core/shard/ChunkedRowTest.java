@@ -46,30 +46,6 @@ class ChunkedRowTest {
     }
   }
 
-  @Test
-  void knowsWhichRecordsAreNewAlsoIfAnEarlierVersionComesLater() {
-    List<Version> old = Stream.generate(() -> version(1)).limit(200).toList();
-    old.forEach(version -> model.put(version.getKey(), version));
-    ChunkedRow row = new ChunkedRow(Row.of(Pages.of(model.values(), ByteString.EMPTY)));
-    ByteString key = Keys.of("hub", Part.OUT, "has", "new", "k");
-    Version.Builder added = Version.newBuilder().setKey(key);
-
-    put(row, old.getFirst().toBuilder().setStamp(20).build());
-    put(row, added.setStamp(20).build());
-    put(row, added.setStamp(30).build());
-    assertThat(row.isNewAfter(old.getFirst().getKey(), 19)).isFalse();
-    assertThat(row.isNewAfter(key, 19)).isTrue();
-    assertThat(row.isNewAfter(key, 20)).isFalse();
-
-    put(row, added.setStamp(10).build());
-    assertThat(row.isNewAfter(key, 19)).isFalse();
-    assertThat(row.isNewAfter(key, 9)).isTrue();
-
-    remove(row, added.setStamp(30).build());
-    row.uncover(stored(added.setStamp(20).build()), new byte[0]);
-    assertThat(row.isNewAfter(key, 19)).isFalse();
-  }
-
   private void put(ChunkedRow row, Version version) {
     ByteString live = ByteString.copyFrom(new byte[] {1}).concat(version.getValue());
     row.put(stored(version), version.hasValue() ? live.toByteArray() : new byte[0]);

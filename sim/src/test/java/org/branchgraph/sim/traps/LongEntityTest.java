@@ -49,17 +49,21 @@ class LongEntityTest {
   }
 
   @Test
-  void linksAddedSinceALateReadCostItNothingInTheStore() {
+  void onceReadsHaveRunLateTheNextNeedNothingFromTheStore() {
     Stage.playOnce(
         stage -> {
           Set<String> keys = new TreeSet<>();
           edit(stage, keys, LINKS, 0);
-          SimTransaction late = stage.via(LEADER).weak();
-          Set<String> then = Set.copyOf(keys);
-          requireLinks(stage, late, then);
-          edit(stage, keys, LINKS / 5, 0);
+          long steps = 0;
+          for (int round = 0; round < 2; round++) {
+            SimTransaction late = stage.via(LEADER).weak();
+            Set<String> then = Set.copyOf(keys);
+            requireLinks(stage, late, then);
+            edit(stage, keys, 100, 100);
+            steps = stepsOfReads(stage, LEADER, late, then);
+          }
 
-          assertThat(stepsOfReads(stage, LEADER, late, then)).isLessThan(LINKS / 5);
+          assertThat(steps).isLessThan(100);
         });
   }
 

@@ -1,0 +1,142 @@
+package org.branchgraph.core.shard;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that were replaced last, of the entities whose reads have met newer ones. From the
+ * store, a read of a hot entity would get dearer the later it ran, and so an overload would last.
+ */
+final class RecentPast {
+  private static final int ENTITIES_MAX = 128;
+  private static final long BYTES_MAX = 4 << 20;
+  private static final int PARTS_OF_BUDGET = 8;
+
+  /** What a version takes here beyond its key and value. */
+  private static final int OVERHEAD_BYTES = 320;
+
+  /**
+   * For some of an entity's records, every version from the first one here on, by stamp. One at
+   * stamp 0 says that the record had none.
+   */
+  private static final class Entity {
+    final Map<ByteString, TreeMap<Long, Version>> records = new HashMap<>();
+  }
+
+  private record Write(Entity entity, ByteString key, int bytes) {}
+
+  private final LongSupplier budgetBytes;
+
+  /** By position, the longest unasked first. */
+  private final Long2ObjectLinkedOpenHashMap<Entity> entities =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private final Deque<Write> writes = new ArrayDeque<>(0);
+  private long bytes;
+  private long bytesMax;
+
+  RecentPast(LongSupplier budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  /**
+   * The record's version at the stamp, which has stamp 0 if there was none; null if that is not
+   * known. Asking has the entity's further writes followed.
+   */
+  @Nullable Version at(int layer, ByteString key, long stamp) {
+    long position = Keys.position(layer, key);
+    Entity entity = entities.getAndMoveToLast(position);
+    if (entity == null) {
+      bytesMax = Math.min(BYTES_MAX, budgetBytes.getAsLong() / PARTS_OF_BUDGET);
+      entities.put(position, new Entity());
+      if (entities.size() > ENTITIES_MAX) {
+        entities.removeFirst();
+      }
+      return null;
+    }
+    TreeMap<Long, Version> versions = entity.records.get(key);
+    Map.Entry<Long, Version> found = versions == null ? null : versions.floorEntry(stamp);
+    return found == null ? null : found.getValue();
+  }
+
+  /** To be told of each stored version, before the head that holds its row is. */
+  void put(byte[] stored, byte[] value, LayerHead head) {
+    Entity entity = entityOf(stored);
+    if (entity == null) {
+      return;
+    }
+    ByteString key = Keys.recordKey(stored);
+    int more = OVERHEAD_BYTES + stored.length + value.length;
+    TreeMap<Long, Version> versions = entity.records.get(key);
+    if (versions == null) {
+      Heads.Present present = head.read((int) Keys.hash(key), Spans.of(key), 0, 1);
+      if (present == null) {
+        return;
+      }
+      PageCursor record = PageCursor.of(present.page());
+      Version first = record.valid() ? record.version() : Version.getDefaultInstance();
+      // Its value would otherwise keep a whole row alive.
+      Version.Builder copy = Version.newBuilder().setStamp(first.getStamp());
+      if (first.hasValue()) {
+        copy.setValue(ByteString.copyFrom(first.getValue().asReadOnlyByteBuffer()));
+      }
+      versions = new TreeMap<>(Map.of(first.getStamp(), copy.build()));
+      entity.records.put(key, versions);
+      more += OVERHEAD_BYTES + first.getValue().size();
+    }
+    long stamp = Keys.stamp(stored);
+    if (stamp >= versions.firstKey()) {
+      Version.Builder version = Version.newBuilder().setStamp(stamp);
+      if (StoredValues.isLive(value)) {
+        version.setValue(StoredValues.value(value));
+      }
+      versions.put(stamp, version.build());
+    }
+    writes.add(new Write(entity, key, more));
+    for (bytes += more; bytes > bytesMax; ) {
+      forget(writes.remove());
+    }
+  }
+
+  /** To be told of each stored version that is removed. */
+  void delete(byte[] stored) {
+    Entity entity = entityOf(stored);
+    if (entity != null) {
+      entity.records.computeIfPresent(
+          Keys.recordKey(stored),
+          (key, versions) -> Keys.stamp(stored) < versions.firstKey() ? versions : null);
+    }
+  }
+
+  void clear() {
+    entities.clear();
+    writes.clear();
+    bytes = 0;
+  }
+
+  private @Nullable Entity entityOf(byte[] stored) {
+    return entities.isEmpty() ? null : entities.get(Longs.fromByteArray(stored));
+  }
+
+  private void forget(Write oldest) {
+    bytes -= oldest.bytes();
+    TreeMap<Long, Version> versions = oldest.entity().records.get(oldest.key());
+    if (versions != null && versions.size() > 2) {
+      versions.pollFirstEntry();
+    } else {
+      oldest.entity().records.remove(oldest.key());
+    }
+  }
+}
