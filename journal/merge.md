@@ -57,7 +57,15 @@ This was first taken for a source of false conflicts, and documented. A test tha
 
 The cost is one more read of the catalog, and a wait of up to some minutes behind an opposite merge whose node has died.
 
+Two forks that had both merged their parent started from their fork point, with the same two symptoms. Both hold the
+older of those merges, and it is pinned, so that is now their base.
+
 ## What is left
+
+A merge through a third branch does not move the base. Copying the source's markers along would say so, but each needs a
+pin of its own: a merge of `main` into one scenario would pin every scenario that `main` had taken. And paths of three
+branches can give two bases without any race, so the full answer is a virtual base after all. For the same want of a pin,
+a fork loses the base that it inherited, once its parent has merged that source again and retention has passed.
 
 Commits on the target wait while the records are copied, about 5 s for 3 million changes. Blind writes could pass,
 but their checks need the merge's headers. Comparing is driven by one lane.

@@ -56,6 +56,12 @@ at once breaks what its transactions hold. A node has a lease of 120 s, counted 
 last *heard* it, since a cut may be one-way. While that has lapsed, its transactions older than the
 lease cannot write, and go on reading.
 
+A retired node keeps its row, so once stopped it was silent for ever: every new coordinator waited 150 s for it, and
+the fence stayed 150 s behind from then on. Skipping retired nodes is unsafe, since they still serve clients. Turning
+those away at the retirement would break clients that were told to use that node. So the node signs off when it stops:
+it ends its transactions, and marks its row. Started again, it clears the mark before it serves. One that is killed cannot
+say anything, and still counts as silent.
+
 ## Do the tests notice?
 
 Eight bugs were planted one at a time, and the simulation's named tests caught each: no fence, pardons
