@@ -14,7 +14,7 @@ from google.protobuf.descriptor_pb2 import MethodOptions
 from google.protobuf.message import Message
 
 from branchgraph._config import Config
-from branchgraph._errors import InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
+from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
 from branchgraph._session import SLOW, M, Session
 
 _PROBE_GAP = 0.5
@@ -148,10 +148,11 @@ class Nodes:
                 session.await_greeting(attempts.deadline, attempts.may_move())
                 sent = True
                 return session.call(method, request, reply, attempts.deadline, attempts.may_move())
-            except Unavailable as error:
-                unanswered |= sent and isinstance(error, NodeLost)
-                if attempts.failed(node):
+            except Error as error:
+                unanswered |= sent and (isinstance(error, NodeLost) or self.closed)
+                if isinstance(error, Unavailable) and attempts.failed(node):
                     continue
+                # Whatever a later try is told, the unanswered one may have been told otherwise.
                 if unanswered and not _is_idempotent(method):
                     message = f"the change may have been made; look first. Cause: {error}"
                     raise OutcomeUnknown(message) from None

@@ -165,25 +165,30 @@ public final class Database implements AutoCloseable {
     Futures.requireMayBlock();
     var attempts = newAttempts(timeout.toNanos());
     boolean unanswered = false;
-    while (true) {
-      Node node = attempts.next("");
-      boolean changeSent = false;
-      try {
-        if (!method.isIdempotent()) {
-          node.awaitGreeting(attempts.deadline(), attempts.mayMove());
-          changeSent = true;
+    try {
+      while (true) {
+        Node node = attempts.next("");
+        boolean changeSent = false;
+        try {
+          if (!method.isIdempotent()) {
+            node.awaitGreeting(attempts.deadline(), attempts.mayMove());
+            changeSent = true;
+          }
+          return node.call(method, request, attempts.deadline(), attempts.mayMove());
+        } catch (UnavailableException e) {
+          unanswered |= changeSent && e instanceof NodeLostException;
+          if (!attempts.failed(node) || Thread.currentThread().isInterrupted()) {
+            throw e;
+          }
         }
-        return node.call(method, request, attempts.deadline(), attempts.mayMove());
-      } catch (UnavailableException e) {
-        unanswered |= changeSent && e instanceof NodeLostException;
-        if (!attempts.failed(node) || Thread.currentThread().isInterrupted()) {
-          throw unanswered
-              ? new OutcomeUnknownException(
-                  "the change may have been made; look first. Cause: " + e.getMessage(), null)
-              : e;
-        }
+        attempts.pause().join();
       }
-      attempts.pause().join();
+    } catch (BranchgraphException e) {
+      // Whatever a later try is told, the unanswered one may have been told otherwise.
+      throw unanswered
+          ? new OutcomeUnknownException(
+              "the change may have been made; look first. Cause: " + e.getMessage(), null)
+          : e;
     }
   }
 

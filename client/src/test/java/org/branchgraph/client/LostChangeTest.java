@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** A node that loses its first answer, and refuses all later calls. */
 class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   private final AtomicInteger calls = new AtomicInteger();
+  private volatile String refusal = "UNAVAILABLE";
   private ScriptedNode node;
   private Database db;
 
@@ -47,6 +48,14 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   void aChangeThatWasNotAnsweredHasAnUnknownOutcomeWhateverIsRefusedLater() {
     assertThatThrownBy(() -> db.deleteBranch("wet")).isInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(() -> db.deleteBranch("dry")).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void aChangeThatWasNotAnsweredHasAnUnknownOutcomeThoughItsRepeatIsTooLate() {
+    refusal = "EXPIRED";
+
+    assertThatThrownBy(() -> db.deleteBranch("wet")).isInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> db.deleteBranch("dry")).isInstanceOf(ExpiredException.class);
   }
 
   @Test
@@ -89,7 +98,7 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   private void fail(StreamObserver<?> reply) {
     var trailers = new Metadata();
     if (calls.getAndIncrement() > 0) {
-      trailers.put(CallHeaders.ERROR, "UNAVAILABLE");
+      trailers.put(CallHeaders.ERROR, refusal);
     }
     reply.onError(Status.UNAVAILABLE.asException(trailers));
   }
