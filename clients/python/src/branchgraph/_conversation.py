@@ -113,15 +113,16 @@ class Conversation:
         session = self._session or node.session()
         session.await_greeting(attempts.deadline, attempts.may_move())
         *ahead, last = _pieces(edits, operation)
+        small = not self._observed and not ahead and len(edits) < _SMALL_EDITS
+        deadline = attempts.attempt_deadline() if small else attempts.deadline
         if self._session is None:
             self._session, self._id = session, next(self._route.nodes.sequence)
             self._begin.own_last = self._route.own_last
+            self._begin.first_try = deadline < attempts.deadline
             (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
         movable = (self._rerunnable or not self._observed) and attempts.may_move()
         for piece in ahead:
             self._checked(self._ask(session, piece, attempts.deadline, movable))
-        small = not self._observed and not ahead and len(edits) < _SMALL_EDITS
-        deadline = attempts.attempt_deadline() if small else attempts.deadline
         if not last.HasField("commit"):
             return self._checked(self._ask(session, last, deadline, movable))
         last.commit.id.client = self._route.nodes.client_id

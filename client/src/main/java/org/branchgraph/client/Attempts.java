@@ -58,7 +58,11 @@ final class Attempts {
 
   /** The deadline of an attempt that could be repeated: the first leaves time for other nodes. */
   long attemptDeadline() {
-    return failures == 0 && nodes.hasSeveral() ? share(1, 4) : deadline;
+    return isFirstOfSeveral() ? share(1, 4) : deadline;
+  }
+
+  boolean isFirstOfSeveral() {
+    return failures == 0 && nodes.hasSeveral();
   }
 
   /** The moment at which this share of the remaining time is over. */

@@ -158,13 +158,14 @@ final class Conversation {
       for (int i = from; i < editsSent; i++) {
         request.addEdits(edits.get(i));
       }
+      boolean whole = first && last && edits.size() < 1000;
       if (first) {
-        request.setBegin(begin.setOwnLast(route.ownLast()).setStretches(route.wantsStretches()));
+        begin.setOwnLast(route.ownLast()).setFirstTry(whole && attempts.isFirstOfSeveral());
+        request.setBegin(begin.setStretches(route.wantsStretches()));
       }
       if (request.hasCommit()) {
         database.nameCommit(request.getCommitBuilder().getIdBuilder());
       }
-      boolean whole = first && last && edits.size() < 1000;
       target.send(new Piece(target.node(), request, deadline(request, whole), last));
     }
 

@@ -40,6 +40,7 @@ final class WeakSnapshot implements Snapshot {
   private final BranchReader layers;
   private final Gateway gateway;
   private final long ownLast;
+  private final boolean firstTry;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
 
@@ -53,6 +54,7 @@ final class WeakSnapshot implements Snapshot {
     this.layers = layers;
     gateway = layers.gateway();
     ownLast = begin.getOwnLast();
+    firstTry = begin.getFirstTry();
     lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
   }
 
@@ -120,6 +122,8 @@ final class WeakSnapshot implements Snapshot {
   private ReadReply readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
     ReadRequest.Builder request = layers.own(stamp, spans, limit, content);
     ReadReply reply = null;
+    long given = deadline.millisLeft();
+    boolean tooShort = firstTry && stamp == 0 && given < 2 * PATIENCE_MILLIS;
     for (int tries = 0; reply == null; tries++) {
       long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
       try {
@@ -129,7 +133,11 @@ final class WeakSnapshot implements Snapshot {
           throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");
         } else if (!failure.isTransient()) {
           throw failure;
-        } else if (!dropBack(spans, deadline)) {
+        }
+        // A failure that comes early tells of an outage. A late one may be only a stall.
+        boolean holdsOut =
+            tooShort && deadline.millisLeft() < given * 3 / 4 && gateway.catalog().isInReach();
+        if (!dropBack(spans, holdsOut ? Math.max(lowest, ownLast) : lowest, deadline)) {
           deadline.backOff(tries + Byte.SIZE, failure);
         }
       }
@@ -178,10 +186,10 @@ final class WeakSnapshot implements Snapshot {
     return Math.max(Math.max(recent, lowest), Math.max(ownLast, gateway.transactions().floor()));
   }
 
-  private boolean dropBack(List<Span> spans, Deadline deadline) {
+  private boolean dropBack(List<Span> spans, long floor, Deadline deadline) {
     long served = gateway.fallbacks.stampFor(layers.branch().getId(), spans, deadline);
     long fallback = Math.max(served, firstStamp(layers.branch()));
-    if (served == 0 || fallback < lowest || (stamp != 0 && fallback >= stamp)) {
+    if (served == 0 || fallback < floor || (stamp != 0 && fallback >= stamp)) {
       return false;
     }
     droppedBack = true;

@@ -2,11 +2,13 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
+import static org.branchgraph.core.shard.ShardCalls.DECIDE;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.Begin;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
@@ -42,6 +44,21 @@ class AvailabilityTest {
           stage.world.network().heal();
           stage.world.await(
               "weak reads to converge", 5000, () -> cutOff.weak().number(stage.left, "level") == 1);
+        });
+  }
+
+  @Test
+  void aShortFirstTryDoesNotGiveUpTheClientsOwnCommit() {
+    Stage.play(
+        stage -> {
+          SimBranch main = stage.cluster.client(stage.node(2)).withTimeout(400).branch(stage.main);
+          stage.drop(2, DECIDE, stage.leftShard);
+          SimTransaction writer = main.weak();
+          setBoth(stage, writer, 1);
+          Begin.Builder firstTry = Begin.newBuilder().setOwnLast(writer.commit()).setFirstTry(true);
+
+          assertThat(codeOf(() -> main.begin(firstTry).get(stage.left))).isEqualTo(UNAVAILABLE);
+          assertThat(stage.via(1).begin(firstTry).number(stage.left, "level")).isEqualTo(1);
         });
   }
 
