@@ -57,15 +57,40 @@ This was first taken for a source of false conflicts, and documented. A test tha
 
 The cost is one more read of the catalog, and a wait of up to some minutes behind an opposite merge whose node has died.
 
-Two forks that had both merged their parent started from their fork point, with the same two symptoms. Both hold the
-older of those merges, and it is pinned, so that is now their base.
+## Bases through other branches
+
+A merge recorded only the stamps of its source's layers. After `a` went into `b`, and `b` into `main`, `main` did not know
+that it held `a`, so a value that `a` put back equalled the fork point and was dropped. A base whose pin had been replaced
+was skipped for an older one, with the same effect. One shape, two forks that had both merged their parent, had been
+patched by itself. A test of random histories against a model of Git's commit graph failed on 40 of 40 seeds.
+
+A branch's commits form a line, so a snapshot's ancestors are one stamp for each branch. A merge now copies the markers that the source
+has gained since the target last took it. The lower of the two sides' stamps for each branch are the candidates, and the bases
+are those that no other candidate holds. Merging 4,000 scenarios into `main` in the simulation took 1.0 s for the first 500 and 0.5 s for the last.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where the ancestry is | A log of merges, walked as Git does, grows for ever and is walked through all of `main`'s. Copied markers cost one record for each merge that is taken along. | Markers. Their format stays. |
+| Several bases | A virtual base needs the bases' own bases, recursively, and those are released. A value that equals no other, wherever the bases differ, needs only the bases. | The latter. It has some conflicts that Git has not. It costs the square of the number of bases, hence the limit of 32. |
+| What is pinned | A pin for each copied marker makes 3,000 scenarios that merge `main` pin 4.5 million snapshots. | One pin for each merge, and one for each fork point that it brings. The janitor works out from the catalog whom a replaced pin still serves. |
+| A lost base | An older base is silently wrong. Calling every difference a conflict lets `--prefer source` undo all of the target's work. | Refuse, with a way out that has to be asked for. |
+
+Wrong guesses:
+
+- *A merge that changes nothing need not be recorded.* If a value is set and put back, and a third branch took it in
+  between, it must be. A merge is now recorded whenever the source has any new commit.
+- *Two stamps are two snapshots.* Forks made a moment apart then gave two bases, and false conflicts. A candidate with no
+  commit above what another holds is dropped.
+- *A deleted branch is needed if two branches took it.* Deleted branches then kept each other, on 3 of 40 seeds. Only takers
+  that are in use count, and the pins of a deleted branch are handed on to those that it was merged into.
+
+A pin is kept for pins that are kept, which never ends for two branches that take turns. The janitor stops after three hops. Stopping early can
+only cause a refusal, since the markers alone say what the base is.
 
 ## What is left
 
-A merge through a third branch does not move the base. Copying the source's markers along would say so, but each needs a
-pin of its own: a merge of `main` into one scenario would pin every scenario that `main` had taken. And paths of three
-branches can give two bases without any race, so the full answer is a virtual base after all. For the same want of a pin,
-a fork loses the base that it inherited, once its parent has merged that source again and retention has passed.
+Merges made by 0.1.0 copied no markers, so what they carried through a third branch stays unknown. A marker is never removed, and a
+merge of `main` into a fork scans all of `main`'s on the shard.
 
 Commits on the target wait while the records are copied, about 5 s for 3 million changes. Blind writes could pass,
 but their checks need the merge's headers. Comparing is driven by one lane.

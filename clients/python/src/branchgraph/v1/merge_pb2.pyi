@@ -36,10 +36,11 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["dry_run", "piece_records", "prefer", "request_id", "source", "target"]
+    __slots__ = ["dry_run", "from_fork_point", "piece_records", "prefer", "request_id", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    FROM_FORK_POINT_FIELD_NUMBER: _ClassVar[int]
     NEITHER: MergeRequest.Side
     PIECE_RECORDS_FIELD_NUMBER: _ClassVar[int]
     PREFER_FIELD_NUMBER: _ClassVar[int]
@@ -49,12 +50,13 @@ class MergeRequest(_message.Message):
     TARGET: MergeRequest.Side
     TARGET_FIELD_NUMBER: _ClassVar[int]
     dry_run: bool
+    from_fork_point: bool
     piece_records: int
     prefer: MergeRequest.Side
     request_id: int
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ...) -> None: ...
 
 class MergeResult(_message.Message):
     __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "stamp"]

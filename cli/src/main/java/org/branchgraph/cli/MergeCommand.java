@@ -46,6 +46,11 @@ final class MergeCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--from-fork-point",
+      description = "Take the fork point as the base, if the true one is refused.")
+  private boolean fromForkPoint;
+
   @Mixin private ClientOptions client;
   @Mixin private Output output;
 
@@ -57,6 +62,7 @@ final class MergeCommand implements Callable<Integer> {
             .setTarget(target)
             .setPrefer(side())
             .setDryRun(dryRun)
+            .setFromForkPoint(fromForkPoint)
             .setRequestId(new SecureRandom().nextLong())
             .build();
     try (Database db = client.connect()) {

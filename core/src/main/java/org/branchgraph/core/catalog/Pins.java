@@ -4,6 +4,9 @@ import java.util.SortedMap;
 
 /** Reads {@link Table#PINS}, the stamps that are kept readable beyond retention. */
 public final class Pins {
+  /** The owner of merge bases. */
+  public static final String MERGE = "/merge/";
+
   private Pins() {}
 
   public static Pin of(int branch, long stamp) {

@@ -20,6 +20,7 @@ final class Conflicts {
   private static final int LISTED_MAX = 1000;
   private static final int CHARACTERS_MAX = 200;
   private static final String ABSENT = "(none)";
+  private static final String UNCLEAR = "(bases differ)";
 
   private final MergeResult.Builder result = MergeResult.newBuilder();
 
@@ -74,7 +75,7 @@ final class Conflicts {
           .setKind(kind)
           .setId(id)
           .setName(name)
-          .setBase(brief(sides.get(0)))
+          .setBase(sides.get(0).equals(Bases.UNCLEAR_TEXT) ? UNCLEAR : brief(sides.get(0)))
           .setSource(brief(sides.get(1)))
           .setTarget(brief(sides.get(2)));
     }
@@ -87,6 +88,9 @@ final class Conflicts {
   }
 
   private static String content(EntityState state) {
+    if (state.getContentHash().equals(Bases.UNCLEAR_BYTES)) {
+      return UNCLEAR;
+    }
     return state.getContentSize() == 0
         ? ABSENT
         : "%d bytes with hash %s"
@@ -96,6 +100,9 @@ final class Conflicts {
   }
 
   private static String props(@Nullable ByteString link) {
+    if (Bases.UNCLEAR_BYTES.equals(link)) {
+      return UNCLEAR;
+    }
     return link == null
         ? ABSENT
         : Protos.parse(LinkProps.parser(), link).getPropsList().stream()
@@ -108,7 +115,7 @@ final class Conflicts {
       case FLAG -> Boolean.toString(value.getFlag());
       case INTEGER -> Long.toString(value.getInteger());
       case REAL -> Double.toString(value.getReal());
-      case TEXT -> '"' + value.getText() + '"';
+      case TEXT -> value.equals(Bases.UNCLEAR_VALUE) ? UNCLEAR : '"' + value.getText() + '"';
       case DATA -> value.getData().size() + " bytes";
       case LIST -> Lists.transform(value.getList().getValuesList(), Conflicts::text).toString();
       case KIND_NOT_SET -> ABSENT;

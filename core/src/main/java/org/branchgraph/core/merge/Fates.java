@@ -12,9 +12,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.branchgraph.api.EntityState;
-import org.branchgraph.core.compare.Entities;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,19 +83,13 @@ final class Fates {
         recent.putLast(id, known);
       }
     }
-    List<Span> spans = unknown.stream().map(Entities::body).toList();
-    List<List<Version>> base = sides.base().read(spans);
-    List<List<Version>> source = sides.source().read(spans);
-    List<List<Version>> target = sides.target().read(spans);
+    List<@Nullable EntityState> base = sides.base().states(unknown);
+    List<@Nullable EntityState> source = sides.source().states(unknown);
+    List<@Nullable EntityState> target = sides.target().states(unknown);
     List<Bodies> bodies = new ArrayList<>();
     for (String id : unknown) {
       int i = bodies.size();
-      bodies.add(
-          new Bodies(
-              id,
-              Entities.state(base.get(i)),
-              Entities.state(source.get(i)),
-              Entities.state(target.get(i))));
+      bodies.add(new Bodies(id, base.get(i), source.get(i), target.get(i)));
       verdicts.put(id, Verdict.UNDISPUTED);
     }
     verdicts.putAll(judge(bodies));

@@ -56,9 +56,9 @@ final class LargeMerge {
 
   void run() {
     try {
-      boolean marked = decide();
+      long mergedAt = decide() ? driver.job().getEnding().getResult().getStamp() : 0;
       landing.finish();
-      source.release(marked, driver.step());
+      source.release(mergedAt, driver.step());
     } finally {
       driver.stop();
     }
@@ -164,12 +164,7 @@ final class LargeMerge {
   }
 
   private boolean holdsUntil(long stamp, Spool spool) {
-    Delta delta =
-        new Delta(
-            gateway,
-            targetAt(checked),
-            targetAt(stamp),
-            part -> part.isData() || part == Part.MERGED);
+    Delta delta = new Delta(gateway, targetAt(checked), targetAt(stamp), Ancestry::isMerged);
     boolean holds = readingTarget(() -> !bearsOn(delta, spool));
     checked = stamp;
     return holds;

@@ -1,22 +1,25 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
-import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,8 @@ final class Merge {
   private final Supplier<Deadline> deadline;
   private final Side target;
   private final Conflicts conflicts = new Conflicts();
-  private boolean sourceHasChanges;
+  private boolean sourceHasCommits;
+  private int basesCount = 1;
   private long hashesDone;
   private @Nullable MergeResult earlier;
 
@@ -68,11 +72,11 @@ final class Merge {
 
   /** Whether committing makes the source's snapshot the base of later merges. */
   boolean marks() {
-    return isWanted() && sourceHasChanges;
+    return isWanted() && sourceHasCommits;
   }
 
   float shareDone() {
-    return (float) hashesDone / Spans.HASHES;
+    return (float) hashesDone / Spans.HASHES / basesCount;
   }
 
   /**
@@ -83,24 +87,30 @@ final class Merge {
    */
   MergeResult decide(Supplier<View> targetView, int fibers, Outcome outcome) {
     View source = Snapshots.view(gateway.catalog().view(), from);
-    List<Span> markers = MergeBase.markersOf(source);
-    List<List<Version>> inTarget = target.read(markers);
     Receipts receipts = new Receipts(target, from.getBranch());
     earlier = receipts.find(request.getRequestId());
     if (earlier != null) {
       return earlier;
     }
-    markers.forEach(marker -> outcome.keep(marker.getFrom()));
-    View base = base(source, targetView.get(), inTarget);
-    Sides sides = new Sides(side(base), side(source), target, request.getPrefer());
-    ThreeWay threeWay = new ThreeWay(sides, conflicts, outcome);
+    View into = targetView.get();
+    Ancestry ancestry = new Ancestry(gateway, deadline);
+    Map<Integer, Long> offered =
+        ancestry.beyond(
+            source, Ancestry.held(into, target, Lists.transform(source.layers(), Layer::id)));
+    Map<Integer, Long> held = Ancestry.held(into, target, offered.keySet());
+    offered.keySet().forEach(branch -> outcome.keep(Ancestry.markerKey(branch)));
+    List<View> bases =
+        request.getFromForkPoint()
+            ? List.of(Delta.common(source, into))
+            : new MergeBase(ancestry, gateway.catalog().refresh(deadline.get()))
+                .find(offered, held);
+    ThreeWay threeWay = compare(source, bases, fibers, outcome);
+    // Commits that cancel out count too, since another branch may have taken only the first.
+    sourceHasCommits = sourceHasCommits || (isWanted() && !ancestry.addsNothing(source, held));
     List<Snapshot> read = new ArrayList<>(List.of(from));
-    if (!base.layers().isEmpty()) {
-      read.add(Snapshots.of(base.top().id(), base.stamp()));
-    }
-    Difference difference = new Difference(gateway, base, source);
-    Parallel.forEach(
-        gateway.lane(), Slices.of(fibers), fibers, span -> decide(difference, span, threeWay));
+    bases.stream()
+        .filter(base -> !base.layers().isEmpty())
+        .forEach(base -> read.add(Snapshots.of(base.top().id(), base.stamp())));
     new Snapshots(gateway).reading(read, deadline.get(), catalog -> catalog);
 
     MergeResult.Builder result = conflicts.result();
@@ -108,7 +118,12 @@ final class Merge {
       result.setEntities(threeWay.entities()).setLinks(threeWay.links());
     }
     if (marks()) {
-      MergeBase.markers(source, base, inTarget).forEach(outcome::write);
+      offered.forEach(
+          (branch, stamp) -> {
+            if (stamp > held.getOrDefault(branch, 0L)) {
+              outcome.write(Ancestry.marker(branch, stamp));
+            }
+          });
       receipts
           .issue(request.getRequestId(), result.build(), gateway.clock().now())
           .forEach(outcome::write);
@@ -116,13 +131,31 @@ final class Merge {
     return result.build();
   }
 
-  private void decide(Difference difference, Span whole, ThreeWay threeWay) {
+  private ThreeWay compare(View source, List<View> views, int fibers, Outcome outcome) {
+    basesCount = views.size();
+    Bases bases = new Bases(views.stream().map(this::side).toList());
+    Sides sides = new Sides(bases, side(source), target, request.getPrefer());
+    ThreeWay threeWay = new ThreeWay(sides, conflicts, outcome);
+    for (int i = 0; i < views.size(); i++) {
+      int base = i;
+      Difference difference = new Difference(gateway, views.get(base), source);
+      Parallel.forEach(
+          gateway.lane(),
+          Slices.of(fibers),
+          fibers,
+          span ->
+              page(difference, span, changes -> threeWay.decide(bases.sinceAll(base, changes))));
+    }
+    return threeWay;
+  }
+
+  private void page(Difference difference, Span whole, Consumer<Difference.Slice> decide) {
     int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
     int records = Math.min(FIRST_PAGE_RECORDS, most);
     for (Span span = whole; span != null; ) {
       Difference.Slice changes = difference.page(span, records, deadline.get());
-      sourceHasChanges |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-      threeWay.decide(changes);
+      sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
+      decide.accept(changes);
       long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
       records =
           Math.clamp(Math.min(4L * records, (long) records * PAGE_BYTES / (bytes + 1)), 1, most);
@@ -130,13 +163,6 @@ final class Merge {
       hashesDone += Slices.hashes(Spans.covered(span, page));
       span = Spans.after(span, page);
     }
-  }
-
-  private View base(View source, View targetView, List<List<Version>> inTarget) {
-    List<List<Version>> inSource = side(source).read(MergeBase.markersOf(targetView));
-    // A marker is written after its pin, which this node's copy of the catalog may not have yet.
-    CatalogView catalog = gateway.catalog().refresh(deadline.get());
-    return MergeBase.find(catalog, source, inSource, targetView, inTarget);
   }
 
   private Side side(View view) {

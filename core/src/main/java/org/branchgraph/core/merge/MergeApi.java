@@ -110,7 +110,7 @@ public final class MergeApi {
       Driver.claim(gateway, deadline, update -> newJob(update, request, target))
           .ifPresentOrElse(
               driver -> start(new LargeMerge(driver, request, from)),
-              () -> from.release(false, deadline));
+              () -> from.release(0, deadline));
     }
     return result;
   }

@@ -1,135 +1,148 @@
 package org.branchgraph.core.merge;
 
-import com.google.protobuf.ByteString;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Pin;
-import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
 /**
- * Finds what a merge compares both sides with: the newest snapshot that both are known to hold, by
- * descent, through an earlier merge in either direction, or through merges from an ancestor.
+ * Finds what a merge compares both sides with: the snapshots that both hold, by descent or through
+ * any chain of merges, and that no other such snapshot holds. Mostly there is one.
  */
 final class MergeBase {
-  /** A snapshot of one side, and the other side's stamp at which it was merged there. */
-  private record Merged(View view, long at) {}
+  /** Each is compared with the source, and with all the others. */
+  private static final int BASES_MAX = 32;
 
-  private MergeBase() {}
+  private static final String WAY_OUT =
+      "; check with diff that neither side has put a value back, and merge with --from-fork-point";
 
-  /** The records, for the target, of how far each of the source's layers is merged into it now. */
-  static List<Version> markers(View source, View base, List<List<Version>> targetMarkers) {
-    List<Version> markers = new ArrayList<>();
-    for (int i = 0; i < targetMarkers.size(); i++) {
-      Layer layer = source.layers().get(i);
-      Layer known = Delta.layerOf(base, layer.id());
-      if ((known == null || known.stamp() < layer.stamp())
-          && targetMarkers.get(i).stream().allMatch(old -> stamp(old) < layer.stamp())) {
-        Pin pin = Pins.of(layer.id(), layer.stamp());
-        markers.add(Records.of(key(layer.id()), pin));
+  private final Ancestry ancestry;
+  private final CatalogView catalog;
+  private final Retained retained;
+  private final List<Snapshot> candidates = new ArrayList<>();
+
+  /** The catalog must be newer than the markers that were read, or it may lack their pins. */
+  MergeBase(Ancestry ancestry, CatalogView catalog) {
+    this.ancestry = ancestry;
+    this.catalog = catalog;
+    retained = new Retained(catalog);
+  }
+
+  /** Given what each side holds of each branch. Unrelated branches have the empty graph. */
+  List<View> find(Map<Integer, Long> source, Map<Integer, Long> target) {
+    source.forEach(
+        (id, offered) -> {
+          long stamp = Math.min(offered, target.getOrDefault(id, 0L));
+          Branch branch = catalog.branch(id);
+          // An older stamp is that of an earlier branch with the same id.
+          if (stamp > (branch == null ? 0 : branch.getForkedAt())) {
+            candidates.add(Snapshots.of(id, stamp));
+          }
+        });
+    // The newest mostly holds all the others, but either of two branches may run ahead.
+    candidates.sort(
+        Comparator.comparingLong(Snapshot::getStamp).thenComparing(Snapshot::getBranch).reversed());
+    Map<Snapshot, Map<Integer, Long>> best = dropHeld();
+    for (Snapshot holder : List.copyOf(candidates)) {
+      Map<Integer, Long> held = best.get(holder);
+      if (held != null && candidates.contains(holder)) {
+        candidates.removeIf(other -> !other.equals(holder) && isHeldInEffect(other, holder, held));
       }
     }
-    return markers;
+    candidates.forEach(this::requireStored);
+    return candidates.isEmpty()
+        ? List.of(Delta.NOTHING)
+        : candidates.stream().map(each -> Snapshots.view(catalog, each)).toList();
   }
 
-  /** Where another view would have the markers of this view's layers. */
-  static List<Span> markersOf(View view) {
-    return view.layers().stream().map(layer -> Spans.of(key(layer.id()))).toList();
-  }
-
-  /** Whether the last merge of that branch into the target was of this stamp. */
-  static boolean isMarked(Side target, int source, long stamp) {
-    return target.read(List.of(Spans.of(key(source)))).getFirst().stream()
-        .anyMatch(marker -> stamp(marker) == stamp);
-  }
-
-  /** The markers of each side are those that name layers of the other. */
-  static View find(
-      CatalogView catalog,
-      View source,
-      List<List<Version>> sourceMarkers,
-      View target,
-      List<List<Version>> targetMarkers) {
-    List<View> candidates = new ArrayList<>();
-    View common = Delta.common(source, target);
-    if (!common.layers().isEmpty()) {
-      candidates.add(common);
+  /** Drops the candidates that another holds. Returns what those that were asked hold. */
+  private Map<Snapshot, Map<Integer, Long>> dropHeld() {
+    Map<Snapshot, Map<Integer, Long>> asked = new HashMap<>();
+    while (candidates.size() > 1) {
+      Snapshot holder =
+          candidates.stream()
+              .filter(each -> !asked.containsKey(each) && isStored(each))
+              .findFirst()
+              .orElse(null);
+      if (holder == null) {
+        break;
+      } else if (candidates.stream().filter(asked::containsKey).count() == BASES_MAX) {
+        throw INVALID_ARGUMENT.because(
+            "both sides have separately merged more than " + BASES_MAX + " branches" + WAY_OUT);
+      }
+      View view = Snapshots.view(catalog, holder);
+      Side side = Side.of(ancestry.gateway(), view, ancestry.deadline());
+      Map<Integer, Long> held = Ancestry.held(view, side, layersOfCandidates());
+      asked.put(holder, held);
+      candidates.removeIf(
+          other ->
+              !other.equals(holder)
+                  && other.getStamp() <= held.getOrDefault(other.getBranch(), 0L));
     }
-    Retained retained = new Retained(catalog);
-    List<Merged> forth = merged(catalog, retained, source, targetMarkers);
-    List<Merged> back = merged(catalog, retained, target, sourceMarkers);
-    candidates.addAll(notHeldBy(back, forth));
-    candidates.addAll(notHeldBy(forth, back));
-    return candidates.stream()
-        .max(Comparator.comparingLong(View::stamp))
-        .map(base -> advanced(catalog, retained, base, List.of(sourceMarkers, targetMarkers)))
-        .orElse(Delta.NOTHING);
+    return asked;
   }
 
-  /** Both sides may have merged the base's branch since; then both hold the older of the two. */
-  private static View advanced(
-      CatalogView catalog, Retained retained, View base, List<List<List<Version>>> sides) {
-    Branch branch = Snapshots.branch(catalog, base.top().id());
-    long stamp =
-        sides.stream().mapToLong(markers -> mergedUpTo(branch, markers)).min().orElseThrow();
-    return stamp > base.stamp() && retained.holds(branch, stamp)
-        ? Snapshots.view(catalog, branch, stamp)
-        : base;
+  private List<Integer> layersOfCandidates() {
+    return candidates.stream().flatMap(each -> lineage(each).stream()).distinct().toList();
   }
 
-  private static long mergedUpTo(Branch branch, List<List<Version>> markers) {
-    return markers.stream()
-        .flatMap(List::stream)
-        .filter(marker -> marker.getKey().equals(key(branch.getId())))
-        .mapToLong(MergeBase::stamp)
-        .findFirst()
-        .orElse(0);
+  private List<Integer> lineage(Snapshot snapshot) {
+    List<Integer> ids = new ArrayList<>();
+    for (int id = snapshot.getBranch(); id != 0; ) {
+      ids.add(id);
+      Branch branch = catalog.branch(id);
+      id = branch == null ? 0 : branch.getParent();
+    }
+    return ids;
   }
 
-  /** Stamps of two branches do not say which merge came later, since either may run ahead. */
-  private static List<View> notHeldBy(List<Merged> opposite, List<Merged> merges) {
-    return merges.stream()
-        .filter(merge -> opposite.stream().allMatch(other -> other.view().stamp() < merge.at()))
-        .map(Merged::view)
-        .toList();
-  }
-
-  private static List<Merged> merged(
-      CatalogView catalog, Retained retained, View side, List<List<Version>> markers) {
-    List<Merged> merges = new ArrayList<>();
-    for (int i = 0; i < markers.size(); i++) {
-      Layer layer = side.layers().get(i);
-      Branch branch = Snapshots.branch(catalog, layer.id());
-      for (Version marker : markers.get(i)) {
-        long stamp = Math.min(layer.stamp(), stamp(marker));
-        // An older stamp is that of an earlier branch with the same id.
-        if (stamp > branch.getForkedAt() && retained.holds(branch, stamp)) {
-          merges.add(new Merged(Snapshots.view(catalog, branch, stamp), marker.getStamp()));
-        }
+  /** Stamps pass without commits, so an earlier stamp of a branch may be the same snapshot. */
+  private boolean isHeldInEffect(Snapshot snapshot, Snapshot holder, Map<Integer, Long> held) {
+    if (!isStored(snapshot)) {
+      return false;
+    }
+    View view = Snapshots.view(catalog, snapshot);
+    for (Layer layer : view.layers()) {
+      long since = held.getOrDefault(layer.id(), 0L);
+      // After a stamp that is not kept, pruning may have removed all trace of a deletion.
+      Layer inherited = Delta.layerOf(Snapshots.view(catalog, holder), layer.id());
+      boolean kept =
+          since == 0
+              || (inherited != null && inherited.stamp() == since)
+              || isStored(Snapshots.of(layer.id(), since));
+      if (since < layer.stamp() && !kept) {
+        return false;
       }
     }
-    return merges;
+    return ancestry.addsNothing(view, held);
   }
 
-  private static long stamp(Version marker) {
-    return Protos.parse(Pin.parser(), marker.getValue()).getStamp();
+  private boolean isStored(Snapshot snapshot) {
+    Branch branch = catalog.branch(snapshot.getBranch());
+    return branch != null && retained.holds(branch, snapshot.getStamp());
   }
 
-  private static ByteString key(int branch) {
-    return Keys.of(Keys.ROOT, Part.MERGED, Integer.toString(branch));
+  private void requireStored(Snapshot base) {
+    if (!isStored(base)) {
+      Branch branch = catalog.branch(base.getBranch());
+      throw EXPIRED.because(
+          "the base of this merge, %s at stamp %d, is no longer stored%s"
+              .formatted(
+                  branch == null ? "a deleted branch" : "'" + branch.getName() + "'",
+                  base.getStamp(),
+                  WAY_OUT));
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.branchgraph.core.merge;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Optional;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
@@ -53,12 +54,15 @@ public final class MergeJanitor {
         .change(
             gateway.lane().deadline(SWEEP_MILLIS),
             update -> {
-              SourcePin.releaseOrphans(update);
               Map<String, Ending> endings = update.unguarded().rows(Landing.ENDINGS, "");
               Maps.filterValues(endings, ending -> ending.getAt() < oldest)
                   .keySet()
                   .forEach(key -> update.remove(Landing.ENDINGS, key));
             });
     SourcePin.settleAbandoned(gateway, gateway.lane().deadline(SWEEP_MILLIS));
+    long now = gateway.clock().now();
+    CatalogView catalog = gateway.catalog().refresh(gateway.lane().deadline(SWEEP_MILLIS));
+    PinSweep pins = gateway.lane().offload(() -> new PinSweep(catalog, now)).await();
+    gateway.catalog().change(gateway.lane().deadline(SWEEP_MILLIS), pins::applyTo);
   }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -57,6 +59,11 @@ interface Side {
     return Lists.transform(
         read(keys.stream().map(Spans::of).toList()),
         found -> found.isEmpty() ? null : found.getFirst().getValue());
+  }
+
+  /** Each entity; null where it does not exist. */
+  default List<@Nullable EntityState> states(List<String> ids) {
+    return Lists.transform(read(Lists.transform(ids, Entities::body)), Entities::state);
   }
 
   /** Those of the entities that do not exist. */

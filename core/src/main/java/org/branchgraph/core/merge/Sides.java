@@ -14,7 +14,7 @@ import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /** The three snapshots of a merge, and whose word counts where they conflict. */
-record Sides(Side base, Side source, Side target, MergeRequest.Side prefer) {
+record Sides(Bases base, Side source, Side target, MergeRequest.Side prefer) {
   /** A link's record at one end, and its value in the base. */
   record Attached(Version record, @Nullable ByteString inBase) {
     String entity() {
@@ -49,7 +49,7 @@ record Sides(Side base, Side source, Side target, MergeRequest.Side prefer) {
         false,
         records -> {
           Iterator<@Nullable ByteString> old =
-              base.values(Lists.transform(records, Version::getKey)).iterator();
+              base.links(Lists.transform(records, Version::getKey)).iterator();
           visitor.accept(records.stream().map(each -> new Attached(each, old.next())).toList());
         });
   }

@@ -50,7 +50,7 @@ final class SmallMerge implements Outcome {
         return Optional.empty();
       } else if (failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
         // Else merges in the opposite direction would wait until the janitor had looked.
-        gateway.lane().start(() -> source.release(false, gateway.lane().deadline(RELEASE_MILLIS)));
+        gateway.lane().start(() -> source.release(0, gateway.lane().deadline(RELEASE_MILLIS)));
       }
       throw failure;
     }
@@ -70,7 +70,7 @@ final class SmallMerge implements Outcome {
       writes.forEach(tx::write);
       result = result.toBuilder().setStamp(tx.commit()).build();
     }
-    source.release(merge.marks(), deadline);
+    source.release(merge.marks() ? result.getStamp() : 0, deadline);
     return result;
   }
 

@@ -2,31 +2,30 @@ package org.branchgraph.core.merge;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
 
 /**
  * The snapshot that is merged, pinned so that it can be the base of the next merge. It must hold
- * every merge in the opposite direction: two that crossed would leave two bases, and neither right.
+ * every merge in the opposite direction: two that crossed would leave two bases, and needless
+ * conflicts.
  */
 final class SourcePin {
-  private static final String OWNER = "/merge/";
-
   private static final Table<Trial> TRIALS = new Table<>("merge-trials", Trial.parser());
 
   /** A commit whose caller has given up is decided long before this. */
@@ -45,29 +44,19 @@ final class SourcePin {
   SourcePin(Gateway gateway, Branch source, Branch target, Deadline deadline) {
     this.gateway = gateway;
     this.source = source;
-    opposite = pair(target, source);
+    opposite = BasePin.pair(target.getId(), source.getId());
     CatalogView before = gateway.catalog().refresh(deadline);
     oppositeEndedBefore =
         Sets.difference(
             before.rows(Table.PINS, opposite).keySet(), before.rows(TRIALS, opposite).keySet());
     snapshot = new Snapshots(gateway).latest(List.of(source), deadline).getFirst().getSnapshot();
     this.target = target.getId();
-    key = pair(source, target) + HexFormat.of().toHexDigits(snapshot.getStamp());
+    key = new BasePin(source.getId(), snapshot.getStamp(), target.getId(), 0).key();
   }
 
-  private static String pair(Branch source, Branch target) {
-    return source.getId() + OWNER + target.getId() + "/";
-  }
-
-  /** Releases the bases of merges into branches that are gone. */
-  static void releaseOrphans(Catalog.Update update) {
-    for (String key : update.unguarded().rows(Table.PINS, "").keySet()) {
-      if (Pins.isOwnedBy(key, OWNER)
-          && update.unguarded().branch(Integer.parseInt(Splitter.on('/').splitToList(key).get(2)))
-              == null) {
-        update.remove(Table.PINS, key);
-      }
-    }
+  /** Whether the pin's merge is known to have been committed. */
+  static boolean isDecided(CatalogView catalog, BasePin pin) {
+    return pin.mergedAt() != 0 || catalog.get(TRIALS, pin.key()) == null;
   }
 
   /** Asks the targets about the pins of merges that failed, or lost their nodes. */
@@ -85,22 +74,23 @@ final class SourcePin {
   }
 
   private static void settle(Gateway gateway, String key, Trial trial, Deadline deadline) {
-    boolean isBase =
-        gateway.catalog().view().branch(trial.getTarget()) != null
-            && gateway
+    long mergedAt =
+        gateway.catalog().view().branch(trial.getTarget()) == null
+            ? 0
+            : gateway
                 .transactions()
                 .run(
                     trial.getTarget(),
                     true,
                     deadline,
-                    tx -> MergeBase.isMarked(Side.of(tx), trial.getSource(), trial.getStamp()));
+                    tx -> Ancestry.markedAt(Side.of(tx), trial.getSource(), trial.getStamp()));
     gateway
         .catalog()
         .change(
             deadline,
             update -> {
               if (trial.equals(update.get(TRIALS, key))) {
-                release(update, key, isBase);
+                release(update, key, mergedAt);
               }
             });
   }
@@ -129,8 +119,9 @@ final class SourcePin {
       throw UNAVAILABLE.because("the merge took longer than retention to begin; try again");
     }
     // Of two merges that shared a pin, the one that found nothing to do would release it.
-    boolean taken = !source.getMirror() && update.get(Table.PINS, key) != null;
-    if (taken || !oppositeEndedBefore.containsAll(update.rows(Table.PINS, opposite).keySet())) {
+    boolean taken = update.get(Table.PINS, key) != null;
+    if ((taken && !source.getMirror())
+        || !oppositeEndedBefore.containsAll(update.rows(Table.PINS, opposite).keySet())) {
       return false;
     }
     update.put(Table.PINS, key, Pins.of(source.getId(), trial.getStamp()));
@@ -146,26 +137,49 @@ final class SourcePin {
   }
 
   /**
-   * Lets go of the earlier bases if this snapshot has replaced them, and else of this one. It does
-   * not fail, since the merge stands either way.
+   * Keeps the pin as a base from the target's given stamp on, or lets go of it if that is 0. It
+   * does not fail, since the merge stands either way.
    */
-  void release(boolean isBase, Deadline deadline) {
+  void release(long mergedAt, Deadline deadline) {
     // A mirror's stamp may be an earlier merge's base too, which only the target can tell.
-    if (!pinned || (!isBase && source.getMirror())) {
+    if (!pinned || (mergedAt == 0 && source.getMirror())) {
       return;
     }
     gateway
         .lane()
-        .start(() -> gateway.catalog().change(deadline, update -> release(update, key, isBase)))
+        .start(() -> gateway.catalog().change(deadline, update -> release(update, key, mergedAt)))
         .settle();
   }
 
-  private static void release(Catalog.Update update, String key, boolean isBase) {
-    String pair = key.substring(0, key.lastIndexOf('/') + 1);
-    Predicate<String> spare = isBase ? old -> old.compareTo(key) < 0 : key::equals;
-    update.rows(Table.PINS, pair).keySet().stream()
-        .filter(spare)
-        .forEach(each -> update.remove(Table.PINS, each));
+  private static void release(Catalog.Update update, String key, long mergedAt) {
     update.remove(TRIALS, key);
+    BasePin tried = BasePin.in(update, key);
+    if (tried == null || tried.mergedAt() != 0) {
+      return;
+    } else if (mergedAt == 0) {
+      tried.remove(update);
+      return;
+    }
+    BasePin pin = new BasePin(tried.source(), tried.stamp(), tried.target(), mergedAt);
+    pin.put(update);
+    if (update.unguarded().branch(pin.target()) != null) {
+      pinInherited(update, pin);
+    }
+  }
+
+  /** The source's fork points came along, and may be bases after the source is gone. */
+  private static void pinInherited(Catalog.Update update, BasePin merged) {
+    CatalogView catalog = update.unguarded();
+    View target = Snapshots.view(catalog, Snapshots.of(merged.target(), Long.MAX_VALUE));
+    for (Layer layer :
+        Snapshots.inherited(catalog, Snapshots.branch(catalog, merged.source())).layers()) {
+      Layer own = Delta.layerOf(target, layer.id());
+      if (own == null || own.stamp() < layer.stamp()) {
+        BasePin pin = new BasePin(layer.id(), layer.stamp(), merged.target(), merged.mergedAt());
+        if (update.get(Table.PINS, pin.key()) == null) {
+          pin.put(update);
+        }
+      }
+    }
   }
 }

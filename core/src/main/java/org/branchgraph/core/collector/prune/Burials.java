@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Parallel;
@@ -20,8 +21,9 @@ import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Removes deleted branches, in two steps. A layer is erased once the horizon has passed its
- * deletion and nothing descends from it. For a while its shards then refuse to read it, so that a
- * node with an old catalog does not take it for empty; after that its row goes and its id is free.
+ * deletion, nothing descends from it and it is no merge base. For a while its shards then refuse to
+ * read it, so that a node with an old catalog does not take it for empty; after that its row goes
+ * and its id is free.
  */
 public final class Burials {
   /** Keyed by decimal branch id: when the layer was erased. */
@@ -77,13 +79,18 @@ public final class Burials {
     List<Integer> erasable = new ArrayList<>();
     for (Branch leaf : standing.stream().filter(each -> !forks.contains(each.getId())).toList()) {
       Branch branch = leaf;
-      while (branch != null && isPast(branch, catalog) && !forks.contains(branch.getId())) {
+      while (branch != null && isUnneeded(branch, catalog) && !forks.contains(branch.getId())) {
         erasable.add(branch.getId());
         forks.remove(branch.getParent());
         branch = catalog.branch(branch.getParent());
       }
     }
     return erasable;
+  }
+
+  private static boolean isUnneeded(Branch branch, CatalogView catalog) {
+    return isPast(branch, catalog)
+        && catalog.rows(Table.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }
 
   private static boolean isPast(Branch branch, CatalogView catalog) {

@@ -1,0 +1,51 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.Int64Value;
+import java.util.HexFormat;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's pin of a snapshot that is merged into the target.
+ *
+ * @param mergedAt the target's stamp from which it holds the snapshot; 0 while the merge is
+ *     undecided, and for the pins of release 0.1.0
+ */
+record BasePin(int source, long stamp, int target, long mergedAt) {
+  /** Keyed as the pin is. */
+  private static final Table<Int64Value> MERGED_AT = new Table<>("merged-at", Int64Value.parser());
+
+  static @Nullable BasePin in(CatalogView catalog, String key) {
+    Pin row = catalog.get(Table.PINS, key);
+    if (row == null || !Pins.isOwnedBy(key, Pins.MERGE)) {
+      return null;
+    }
+    int target = Integer.parseInt(Splitter.on('/').splitToList(key).get(2));
+    Int64Value at = catalog.get(MERGED_AT, key);
+    return new BasePin(row.getBranch(), row.getStamp(), target, at == null ? 0 : at.getValue());
+  }
+
+  /** How the keys of all pins from one branch to another begin. */
+  static String pair(int source, int target) {
+    return source + Pins.MERGE + target + "/";
+  }
+
+  String key() {
+    return pair(source, target) + HexFormat.of().toHexDigits(stamp);
+  }
+
+  void put(Catalog.Update update) {
+    update.put(Table.PINS, key(), Pins.of(source, stamp));
+    update.put(MERGED_AT, key(), Int64Value.of(mergedAt));
+  }
+
+  void remove(Catalog.Update update) {
+    update.remove(Table.PINS, key());
+    update.remove(MERGED_AT, key());
+  }
+}
