@@ -85,5 +85,3 @@ Fixes that were not kept:
 - gRPC takes in up to 4 MiB on a stream that we have not asked to read, as while its token is checked. `Intake`
   does not see those bytes. Nor is the rate of a client's resets bounded.
 - 256 silent connections keep others from the console and the metrics, for about 30 s each time.
-- If a change's answer is lost and its repeat is denied, or the client is closed meanwhile, the caller gets that
-  error rather than `OutcomeUnknown`.

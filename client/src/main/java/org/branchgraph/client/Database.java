@@ -165,30 +165,29 @@ public final class Database implements AutoCloseable {
     Futures.requireMayBlock();
     var attempts = newAttempts(timeout.toNanos());
     boolean unanswered = false;
-    try {
-      while (true) {
-        Node node = attempts.next("");
-        boolean changeSent = false;
-        try {
-          if (!method.isIdempotent()) {
-            node.awaitGreeting(attempts.deadline(), attempts.mayMove());
-            changeSent = true;
-          }
-          return node.call(method, request, attempts.deadline(), attempts.mayMove());
-        } catch (UnavailableException e) {
-          unanswered |= changeSent && e instanceof NodeLostException;
-          if (!attempts.failed(node) || Thread.currentThread().isInterrupted()) {
-            throw e;
-          }
+    while (true) {
+      Node node = null;
+      boolean changeSent = false;
+      try {
+        node = attempts.next("");
+        if (!method.isIdempotent()) {
+          node.awaitGreeting(attempts.deadline(), attempts.mayMove());
+          changeSent = true;
         }
-        attempts.pause().join();
+        return node.call(method, request, attempts.deadline(), attempts.mayMove());
+      } catch (BranchgraphException e) {
+        unanswered |= changeSent && (e instanceof NodeLostException || pools.get(0).isClosed());
+        boolean repeats =
+            node != null && e instanceof UnavailableException && attempts.failed(node);
+        if (!repeats || Thread.currentThread().isInterrupted()) {
+          // Whatever a later try is told, the unanswered one may have been told otherwise.
+          throw unanswered
+              ? new OutcomeUnknownException(
+                  "the change may have been made; look first. Cause: " + e.getMessage(), null)
+              : e;
+        }
       }
-    } catch (BranchgraphException e) {
-      // Whatever a later try is told, the unanswered one may have been told otherwise.
-      throw unanswered
-          ? new OutcomeUnknownException(
-              "the change may have been made; look first. Cause: " + e.getMessage(), null)
-          : e;
+      attempts.pause().join();
     }
   }
 

@@ -33,6 +33,10 @@ final class Nodes {
     this.home = all.get(ThreadLocalRandom.current().nextInt(all.size()));
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   static BranchgraphException closedError() {
     return new InvalidArgumentException("the database was closed; connect again");
   }

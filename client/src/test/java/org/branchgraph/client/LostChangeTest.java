@@ -59,6 +59,11 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   }
 
   @Test
+  void aChangeHasAnUnknownOutcomeIfTheDatabaseIsClosedMeanwhile() {
+    assertThatThrownBy(() -> db.undeleteBranch("wet")).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
   void aLookUpThatWasNotAnsweredIsUnavailable() {
     assertThatThrownBy(() -> db.branch("wet")).isInstanceOf(UnavailableException.class);
   }
@@ -93,6 +98,11 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   @Override
   public void deleteBranch(BranchName request, StreamObserver<BranchInfo> reply) {
     fail(reply);
+  }
+
+  @Override
+  public void undeleteBranch(BranchName request, StreamObserver<BranchInfo> reply) {
+    db.close();
   }
 
   private void fail(StreamObserver<?> reply) {
