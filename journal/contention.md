@@ -75,15 +75,51 @@ a turn took too many log rounds. One of them was indeed needless, and is gone: a
 A first read also takes its turns before the leader's proof, so that one entry serves for both. In one pair of runs at 90,000
 commits/s, beside uneven other load, that gave a strong p50 of 14.8 ms against 17.0.
 
-**What turns cannot do.** In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong
-transactions read it. Each holds it for a client round trip, a prepare and a decision. At 10 ms a turn
-that is 100 such transactions a second, or about 16,000 commits a second for the whole mix at full
-saturation, and far less within a p99 of 50 ms. Three ways out were considered and not built:
+## Shorter turns on a wide branch
+
+I had taken a turn to be a client round trip, a prepare and a decision. Counting the waits in the code gave five log
+rounds on a busy entity of `main`:
+
+- The weak writers that had waited were logged only after the decision had been, in a round of their own.
+- A quarter of them add a link, which is a prepare and a decision. The next reader waited for both, although it reads no links.
+- A first read took its stamp before it waited, so it met newer versions, and read all its shards again.
+
+The simulation gave figures without the noise of shared cores: `main-only.json`'s strong transactions and the edits of its
+20 hottest entities, on 12 shards, with 0.7 ms a message and log rounds of about 3.5 ms. It has no processor costs. Strong p99 in
+virtual ms, one seed each, 15 to 40 s:
+
+| Commits a second of the whole mix | 3,000 | 5,000 | 8,000 | 10,000 | 12,000 | Retries at 8,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 51 | 99 | 1,631 | | | 4.0% |
+| A turn covers only the parts read; writers go at the decision's arrival; one round for a first read | | | 73 | 141 | | 0.8% |
+| The turn after a reader's passes the writers over, for 20 ms | | | 59 | 72 | | 1.4% |
+| That (25 ms), with four entries in flight instead of two | | | 57 | 76 | 219 | 1.4% |
+| Two in flight, and the gateway on the hottest entity's leader | | | 44 | 63 | 101 | 1.0% |
+| **That, with turns for 3 s after a write, and cut short only by a waiter that has used one** | | | 44 | 60 | 82 | 0.5% |
+
+Passing over for 30 or 45 ms was no better than for 20. Four entries in flight were not kept. A turn that passes over finds the
+reader's prepare still undecided, so the rule that a prepare never waits for an older one now has 25 ms of grace.
+
+Freeing writers before the decision is logged has one trap. The leader's clock has passed the decision's stamp, but a later
+term's has not, even on the same node. `aDecisionThatWasLostWithItsTermUnlocksNothing` fails without the reset.
+
+Retries mattered because they were over 1%, so the p99 was a retry's. Of the entities that had not been written for half a second,
+enough are written in the next 15 ms to spoil about 0.9% of the transactions, whatever the rate; with 3 s it is a sixth of that.
+The price is more turns, which cost a writer only where it would have caused a retry, and a second reader a wait.
+
+## What turns cannot do
+
+In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong transactions read it, and half of those
+write it. A writer's turn is two log rounds and about six messages, and a reader's about four. On machines 2 ms apart that
+bounds the branch, however many nodes it has ([scale.md](scale.md)). These ways out were considered and not built:
 
 - Turns that readers share would help only the half that does not write, and a first attempt does not say which it is.
 - Reading single props would end the conflicts with weak writers, but not those among the transfers.
 - Committing in the past, below the blind writes, fails because weak readers keep raising the stamp that
   the leader has promised.
+- Reading a decided commit before its decision is logged saves little, since the other shards are read again meanwhile.
+- Letting queued readers run ahead on the present state halves the turns, but half of those attempts are then in vain.
+- Proving the lead at the end of `run` instead of at the first read saves a round, but lets a function see stale data.
 
 What would help is running the transaction's logic on the leader, as the PostgreSQL peer does with a
 stored procedure. The interface has no such call.

@@ -196,6 +196,32 @@ a second. No earlier build ran on those machines, and the partition came sooner 
 The busiest node used 2.3 times the median's processor. It was the catalog's preferred leader, with its lanes at 11%;
 the balancer weighs only shards. The next two were at 2.1, so I left it.
 
+## Fourth round: `main` on 6 and 24 nodes again
+
+Reads of long entities had become cheap ([long-entities.md](long-entities.md)) and turns shorter ([contention.md](contention.md)).
+On one machine the file's result rose several times. I expected the ratio to stay near 1 on machines of two cores, with both
+clusters bound by the turns, and hoped for 3 on machines of one core, bound by their processors.
+
+| Machines | Run | 6 nodes | 24 nodes | Ratio |
+| --- | --- | --- | --- | --- |
+| 1 core, 85ce5b0 | 512 waiting clients | 2,680 | 2,562 | 1.0 |
+| | Offered rates with a strong median near 30 ms (p99 133 and 307) | 917 | 2,524 | 2.8 |
+| 1 core, f488af7, without the optimizing compiler | The file | None, down to 98 | 225 | |
+| 2 cores, 4b58177 | The file, on new clusters | 679 | 2,233 | 3.3 |
+| | The file again, on the same clusters | 1,246 | 2,434 | 2.0 |
+
+Both guesses were wrong. One core cannot hold a p99 of 50 ms at any rate worth the name: the optimizing compiler still took a third
+of the slower machines after four minutes, and a machine that runs flat out loses 15% to its host, in stalls. Without that compiler,
+a strong transaction still took 26 ms in the median at 225 commits a second.
+
+The 3.3 meets the aim to the letter, and I do not count it. The six nodes were still compiling during their search, and warm they did
+nearly twice as much. The 24 were then 60% idle. Their strong p99 rose slowly with the rate (44 ms at 2,434, and in trials 64 at 3,220 and
+79 at 5,031), which is the queue at one entity on top of a median of 20 ms. The six were 40 to 50% idle at their limit.
+
+The cluster was also grown and shrunk again (f9266ae), on machines 3 ms apart, and did worse than before. The spikes while growing
+came in the 15 s in which four new nodes first led. I spoiled three further periods myself, by starting six `retire` commands at once
+on the generator's two cores; the copies began only 10 s later.
+
 ## Cost
 
 | Round | Core-hours |
@@ -203,4 +229,5 @@ the balancer weighs only shards. The next two were at 2.1, so I left it.
 | First | 912, of which 740 for the 1,000 nodes: 1,784 cores for about 25 minutes |
 | Second | 352 |
 | Third | 87, of which 52 for the 180 nodes |
-| All | 1,351 |
+| Fourth | 32 |
+| All | 1,383 |
