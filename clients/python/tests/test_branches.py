@@ -78,6 +78,15 @@ def test_a_merge_with_conflicts_changes_nothing_until_a_side_is_preferred(branch
     assert props(branch.transaction("weak")) == {"flow": 9}
 
 
+def test_a_merge_from_the_fork_point_ignores_earlier_merges(branch: Branch) -> None:
+    wet = branch.fork(branch.name + "-wet")
+    set_flow(wet, 9)
+    wet.merge_into(branch)
+    set_flow(wet, 7)
+    assert not wet.merge_into(branch, dry_run=True).conflicts
+    assert wet.merge_into(branch, dry_run=True, from_fork_point=True).conflicts
+
+
 def test_history_runs_back_through_the_parent(branch: Branch) -> None:
     wet = branch.fork(branch.name + "-wet")
     stamp = set_flow(wet, 9)

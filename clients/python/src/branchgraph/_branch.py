@@ -166,13 +166,15 @@ class Branch:
         *,
         prefer: Literal["source", "target"] | None = None,
         dry_run: bool = False,
+        from_fork_point: bool = False,
     ) -> MergeResult:
         """Merges this branch's changes into another, in one commit.
 
         Raises MergeConflict, and changes nothing, if there are conflicts and no side is preferred.
+        `from_fork_point` is for a merge that was refused because its base is no longer stored.
         """
         into = self._other(target)
-        result = _compare.merge(self._nodes, self.name, into.name, prefer, dry_run)
+        result = _compare.merge(self._nodes, self.name, into.name, prefer, dry_run, from_fork_point)
         into._route.committed(result.stamp or 0)
         return result
 

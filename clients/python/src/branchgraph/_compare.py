@@ -148,7 +148,9 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
         request.before = page.revisions[-1].stamp
 
 
-def merge(nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: bool) -> MergeResult:
+def merge(
+    nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: bool, from_fork_point: bool
+) -> MergeResult:
     if prefer not in (None, "source", "target"):
         raise _values.refusal("prefer", prefer, "'source' or 'target'")
     request = merge_pb2.MergeRequest(
@@ -156,6 +158,7 @@ def merge(nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: b
         target=target,
         prefer=_SIDES[prefer],
         dry_run=bool(dry_run),
+        from_fork_point=bool(from_fork_point),
         request_id=secrets.randbits(64),
     )
     reply = _see_through(nodes, request)

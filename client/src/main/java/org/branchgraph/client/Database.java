@@ -29,6 +29,7 @@ import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Merger;
+import org.branchgraph.pump.Remote;
 import org.branchgraph.pump.Workers;
 
 /**
@@ -193,9 +194,13 @@ public final class Database implements AutoCloseable {
 
   /** As {@link Branch#mergeInto}, with all options. The request must have a random id. */
   public MergeResult merge(MergeRequest request, Consumer<MergeProgress> progress) {
+    return merge(this::call, request, progress);
+  }
+
+  static MergeResult merge(Remote remote, MergeRequest request, Consumer<MergeProgress> progress) {
     var underWay = new AtomicBoolean();
     try {
-      return Merger.merge(this::call, request, progress.andThen(unused -> underWay.set(true)));
+      return Merger.merge(remote, request, progress.andThen(unused -> underWay.set(true)));
     } catch (UnavailableException e) {
       throw underWay.get()
           ? new OutcomeUnknownException(

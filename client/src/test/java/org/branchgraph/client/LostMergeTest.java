@@ -3,6 +3,7 @@ package org.branchgraph.client;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.pump.Remote;
 import org.junit.jupiter.api.Test;
 
 /** A node that reports a merge's progress once, and refuses all later calls. */
@@ -27,11 +29,21 @@ class LostMergeTest extends MergesGrpc.MergesImplBase {
         Database db =
             Database.connect(
                 Config.of(List.of(node.address()), "t").withTimeout(Duration.ofSeconds(3)))) {
-      assertThatThrownBy(() -> db.merge(request, progress -> {}))
+      assertThatThrownBy(() -> Database.merge(impatient(db), request, progress -> {}))
           .isInstanceOf(OutcomeUnknownException.class);
-      assertThatThrownBy(() -> db.merge(request, progress -> {}))
+      assertThatThrownBy(() -> Database.merge(impatient(db), request, progress -> {}))
           .isInstanceOf(UnavailableException.class);
     }
+  }
+
+  /** A merge would otherwise keep asking for two minutes. */
+  private static Remote impatient(Database db) {
+    return new Remote() {
+      @Override
+      public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        return db.call(method, request);
+      }
+    };
   }
 
   @Override
