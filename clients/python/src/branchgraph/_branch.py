@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timedelta, timezone
 from time import monotonic
-from typing import TYPE_CHECKING, Literal, TypeVar
+from typing import Literal, Protocol, TypeVar
 
 from branchgraph import _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
@@ -18,9 +18,6 @@ from branchgraph.v1 import branches_pb2 as pb
 from branchgraph.v1.compare_pb2 import Snapshot
 from branchgraph.v1.transactions_pb2 import Begin
 
-if TYPE_CHECKING:
-    from branchgraph._database import Database
-
 T = TypeVar("T")
 Isolation = Literal["strong", "weak"]
 When = int | str | datetime
@@ -31,10 +28,18 @@ _LOST_NODES_MAX = 3
 _IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain nothing by waiting.
 
 
+class _Owner(Protocol):
+    """What a branch needs of its database."""
+
+    def branch(self, name: str) -> "Branch": ...
+
+    def _branch(self, info: pb.BranchInfo) -> "Branch": ...
+
+
 class Branch:
     """A branch of the graph. May be shared between threads."""
 
-    def __init__(self, database: "Database", info: pb.BranchInfo, route: Route) -> None:
+    def __init__(self, database: _Owner, info: pb.BranchInfo, route: Route) -> None:
         self.name: str = info.name
         self.parent: str | None = info.parent or None
         """The name of the branch that this one was forked from."""
