@@ -107,6 +107,20 @@ Retries mattered because they were over 1%, so the p99 was a retry's. Of the ent
 enough are written in the next 15 ms to spoil about 0.9% of the transactions, whatever the rate; with 3 s it is a sixth of that.
 The price is more turns, which cost a writer only where it would have caused a retry, and a second reader a wait.
 
+**A writer of several busy entities.** The independent check saw 488 transfers a second fall to 47 beside three such writers. One had
+prepared on a shard and waited for a turn on another, whose owner waited for that prepare until the turn ran out. In the simulation,
+with four clients of transfers and three writers on eight entities, each did so many in 5 s (means of four seeds):
+
+| A prepare waits for a turn | Transfers, writes | With up to 6 ms more a message | With up to 20 |
+| --- | --- | --- | --- |
+| To its end | 87, 126 | 43, 65 | 19, 33 |
+| 25 ms | 301, 335 | 63, 102 | |
+| 10 ms | 458, 508 | 28, 185 | |
+| 3 ms | 457, 761 | 9, 285 | |
+| **25 ms, but a retry's to its end** | 248, 282 | 56, 89 | 12, 49 |
+
+A fixed bound starves the transfers once the network is slower than it, which the exception for retries prevents.
+
 ## What turns cannot do
 
 In `main-only.json` one entity gets 7% of all draws, so a quarter of the strong transactions read it, and half of those

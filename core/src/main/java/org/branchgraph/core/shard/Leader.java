@@ -81,7 +81,7 @@ final class Leader {
       requireWelcome(request);
       validateReads(request);
       // Only now: a doomed commit that waited here would hold up others with its own turns.
-      Promise<Done> turn = first ? reservations.obstacle(footprint, request.getClaim()) : null;
+      Promise<Done> turn = first ? reservations.obstacle(footprint, request) : null;
       if (turn != null) {
         turn.await();
         continue;

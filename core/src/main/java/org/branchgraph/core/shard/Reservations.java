@@ -23,6 +23,7 @@ final class Reservations {
   private static final long FIRST_TURN_MILLIS = 100;
 
   private static final long HURRIED_TURN_MILLIS = 10;
+  private static final long PREPARE_WAIT_MILLIS = 25;
 
   /** For this long, writers may be passed over by turns that follow one that only read. */
   private static final long PASSED_OVER_NANOS_MAX = 25_000_000;
@@ -145,20 +146,30 @@ final class Reservations {
   }
 
   /** If the footprint writes what another reads in its turn: what ends when it may go ahead. */
-  @Nullable Promise<Done> obstacle(Footprint footprint, Claim claim) {
+  @Nullable Promise<Done> obstacle(Footprint footprint, CommitRequest request) {
     for (long position : positions(footprint)) {
       Queue queue = queues.get(position);
-      if (queue != null
-          && turnOf(position, claim) == null
+      Claim holder = holder(position);
+      if (holder != null
+          && holder.getOwner() != request.getClaim().getOwner()
           && footprint.writesOwnedAt(position, queue.parts)) {
         if (queue.writersGo == null) {
           queue.writersGo = new Promise<>();
           queue.writersSinceNanos = lane.nanos();
         }
-        return queue.writersGo;
+        // The owner may be waiting for this prepare on another shard. A retry must not starve.
+        boolean brief = request.getParticipantsCount() > 0 && holder.getRetries() == 0;
+        return brief ? atLatest(PREPARE_WAIT_MILLIS, queue.writersGo) : queue.writersGo;
       }
     }
     return null;
+  }
+
+  private Promise<Done> atLatest(long millis, Promise<Done> event) {
+    Promise<Done> first = new Promise<>();
+    first.follow(event);
+    lane.schedule(millis, () -> first.complete(Done.DONE));
+    return first;
   }
 
   boolean hasTurn(Footprint footprint, Claim claim) {

@@ -98,6 +98,56 @@ class ContentionTest {
         });
   }
 
+  @Test
+  void aWriterOfSeveralBusyEntitiesDoesNotWaitOutTheTurnsOfThoseWhoWaitForIt() {
+    Seeds.run(
+        4,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(3).withShards(5, 1)).client().branch("main");
+          List<String> ids = IntStream.range(0, 8).mapToObj(i -> "e" + i).toList();
+          main.write(tx -> ids.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
+          long end = world.millis() + 5000;
+          List<Promise<Integer>> transfers = new ArrayList<>();
+          for (int client = 0; client < 4; client++) {
+            transfers.add(
+                repeat(world, end, () -> main.write(tx -> raiseFirst(tx, some(world, ids, 2)))));
+          }
+          List<Promise<Integer>> writes = new ArrayList<>();
+          for (int client = 0; client < 3; client++) {
+            writes.add(repeat(world, end, () -> setLevels(main, some(world, ids, 3))));
+          }
+
+          assertThat(Collections.min(Promise.awaitAll(transfers))).isGreaterThan(140);
+          assertThat(Collections.min(Promise.awaitAll(writes))).isGreaterThan(140);
+        });
+  }
+
+  private static Promise<Integer> repeat(World world, long untilMillis, Runnable work) {
+    return world
+        .lane()
+        .spawn(
+            () -> {
+              int times = 0;
+              for (; world.millis() < untilMillis; times++) {
+                work.run();
+              }
+              return times;
+            });
+  }
+
+  private static List<String> some(World world, List<String> ids, int count) {
+    List<String> shuffled = new ArrayList<>(ids);
+    Collections.shuffle(shuffled, world.random());
+    return shuffled.subList(0, count);
+  }
+
+  private static void setLevels(SimBranch branch, List<String> ids) {
+    SimTransaction tx = branch.weak();
+    ids.forEach(id -> tx.set(id, Map.of("level", 1)));
+    tx.commit();
+  }
+
   private static Promise<Long> timed(World world, Runnable work) {
     long began = world.millis();
     return world
