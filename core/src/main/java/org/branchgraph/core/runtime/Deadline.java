@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  *     asks.
  */
 public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned) {
-  private static final long LONGEST_PAUSE_MILLIS = 100;
+  public static final long LONGEST_PAUSE_MILLIS = 100;
 
   public Deadline(Lane lane, long nanos) {
     this(lane, nanos, () -> false);

@@ -34,6 +34,9 @@ final class WeakSnapshot implements Snapshot {
   /** Long enough for a failover, after which the client's own commits can be read again. */
   private static final long PATIENCE_MILLIS = 3000;
 
+  /** An idle shard's second, and the time for which its followers' answers are kept. */
+  private static final long KEEPING_UP = 2 * Stamps.SECOND;
+
   /** Looking ahead only saves work, so it does not wait for a failover. */
   private static final long LOOK_AHEAD_MILLIS = 100;
 
@@ -124,6 +127,7 @@ final class WeakSnapshot implements Snapshot {
     ReadReply reply = null;
     long given = deadline.millisLeft();
     boolean tooShort = firstTry && stamp == 0 && given < 2 * PATIENCE_MILLIS;
+    Deadline firstPatience = deadline.within(Math.min(PATIENCE_MILLIS, given / 2));
     for (int tries = 0; reply == null; tries++) {
       long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
       try {
@@ -134,10 +138,15 @@ final class WeakSnapshot implements Snapshot {
         } else if (!failure.isTransient()) {
           throw failure;
         }
+        long served = gateway.fallbacks.stampFor(layers.branch().getId(), spans, deadline);
         // A failure that comes early tells of an outage. A late one may be only a stall.
-        boolean holdsOut =
+        boolean stalled =
             tooShort && deadline.millisLeft() < given * 3 / 4 && gateway.catalog().isInReach();
-        if (!dropBack(spans, holdsOut ? Math.max(lowest, ownLast) : lowest, deadline)) {
+        // Only the leader is out of reach: a follower that keeps up will soon be fresh enough.
+        boolean catchingUp =
+            firstPatience.millisLeft() > Deadline.LONGEST_PAUSE_MILLIS
+                && served > gateway.clock().now() - KEEPING_UP;
+        if (!dropBack(served, stalled || catchingUp ? Math.max(lowest, ownLast) : lowest)) {
           deadline.backOff(tries + Byte.SIZE, failure);
         }
       }
@@ -186,8 +195,7 @@ final class WeakSnapshot implements Snapshot {
     return Math.max(Math.max(recent, lowest), Math.max(ownLast, gateway.transactions().floor()));
   }
 
-  private boolean dropBack(List<Span> spans, long floor, Deadline deadline) {
-    long served = gateway.fallbacks.stampFor(layers.branch().getId(), spans, deadline);
+  private boolean dropBack(long served, long floor) {
     long fallback = Math.max(served, firstStamp(layers.branch()));
     if (served == 0 || fallback < floor || (stamp != 0 && fallback >= stamp)) {
       return false;

@@ -13,6 +13,8 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.junit.jupiter.api.Test;
 
 /** What must go on working, and how soon. The times are virtual, so they repeat exactly. */
@@ -59,6 +61,35 @@ class AvailabilityTest {
 
           assertThat(codeOf(() -> main.begin(firstTry).get(stage.left))).isEqualTo(UNAVAILABLE);
           assertThat(stage.via(1).begin(firstTry).number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void aNodeThatHasLostOnlyTheLeaderStillShowsAClientItsOwnCommits() {
+    Stage.play(
+        stage -> {
+          SimBranch reader = stage.via(2);
+          SimBranch writer = stage.via(1);
+          String leader = stage.node(0).address();
+          stage
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      from.equals(stage.node(2).address())
+                              && to.equals(leader)
+                              && Frames.slot(frame) == stage.leftShard
+                          ? Tap.DROP
+                          : 0);
+
+          for (int level = 1; level <= 30; level++) {
+            SimTransaction tx = writer.weak();
+            tx.set(stage.right, Map.of("level", level));
+            SimTransaction read = reader.begin(Begin.newBuilder().setOwnLast(tx.commit()));
+            read.get(stage.left);
+            assertThat(read.number(stage.right, "level")).isEqualTo(level);
+            stage.world.sleep(130);
+          }
         });
   }
 
