@@ -230,4 +230,4 @@ on the generator's two cores; the copies began only 10 s later.
 | Second | 352 |
 | Third | 87, of which 52 for the 180 nodes |
 | Fourth | 32 |
-| All | 1,383 |
+| All, without about 11 for the checks of the promises | 1,383 |

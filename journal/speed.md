@@ -111,7 +111,7 @@ No method on the lanes has more than 1.5%. Allocation is as flat: about 18 KB fo
 | The night | 4x | 2.5 to 3.2x | The tail, with a quarter of the cores idle. A strong transaction takes two log rounds, and so meets G1's pauses (10 to 20 ms every 2 s on each node) twice. The hottest fork's lane does 1.7 times the typical one's work, a fifth of it on long lists of links, and saturates first. A contended host takes a third to a half off the rate, since any stall of any of three nodes is in the p99 |
 | 16 clients | 1x | 0.8x | An edit takes 1.7 ms against 1.5, a read 0.36 against 0.24, and a strong transaction twice PostgreSQL's one call. Nearly every commit has a log entry to itself, and the library's threads take 27% of the CPU ([entry-cost.md](entry-cost.md)) |
 | 128 clients | 2x | 1.6 to 1.8x | The same: nine cores go to entries of a few commands each. A longer beat makes waiting clients wait |
-| `main-only.json` | 2x | 0.1x | Its hottest entity gets 7% of all work. At twice PostgreSQL's rate it would gain about 250 links a second and be read whole 2,600 times a second: after a minute, 2 GB a second from one entity. Its strong transactions also take turns ([contention.md](contention.md)). With `entity_zipf` 0.8, `main` makes 30,000 to 37,000 commits/s ([layer-placement.md](layer-placement.md)) |
+| `main-only.json` | 2x | About 1x | Its hottest entity gets 7% of all work, and its strong transactions take turns ([contention.md](contention.md)). It was 0.1x while each read fetched all of that entity's links ([long-entities.md](long-entities.md)) and a turn took five log rounds. With `entity_zipf` 0.8, `main` makes 30,000 to 37,000 commits/s ([layer-placement.md](layer-placement.md)) |
 | Sync, import | 300,000/s | 91,000 to 413,000 | Reading back and seeks in the parent ([sync.md](sync.md)); two records a link on three replicas, and a cold JIT ([import.md](import.md)) |
 | Thirty minutes | Flat | The p99 rises 2.5 times | The forks' rows outgrow a sixth of the heap. From minutes 5 to 10 to minutes 20 to 25, seeks grew from 4.7% to 11.5% of the CPU, nearly all to load a dropped row, and compaction from 8% to 13% |
 
@@ -119,5 +119,5 @@ Lower priorities for compaction and the compiler (`SCHED_IDLE`, and nice 19) wer
 collapsed like the run without them, when the hottest lane filled after a minute.
 
 What I would try next: move the other forks off a lane that has a hot one; prove the lead by a heartbeat instead of a log entry,
-which takes a sync and a beat off each strong transaction; keep rows outside the heap, where they would cost no pauses and could
-share the store's memory; and leave the known end out of each link on the wire.
+which takes a sync and a beat off each strong transaction; and keep rows outside the heap, where they would cost no pauses and could
+share the store's memory.
