@@ -3,7 +3,7 @@
 Twice, a model that had written none of the store listed what it promises, recorded clients' histories while real
 nodes failed, and judged them. The recorders and the judges are model-written, and share no code with the store, the
 simulation, `torture` or each other. They are kept out of the repository, so that the next check starts from a fresh
-reading. The method, the list and the results below are those of the second check.
+reading. The method, the list and the results below are those of the second check, which a third model ran again, unchanged, after the last fix.
 
 ## What the first check found
 
@@ -33,7 +33,8 @@ drop changes too, and such merges now [take turns](merge.md#merges-that-cross).
 | A fork raised `Expired`, and was there. | Probably it was sent twice, and its stamp left retention between the two. The stamp is checked before the receipt. | A change with an unanswered try raises `OutcomeUnknown`, whatever its repeat is told. Not seen since. |
 | With no fault on, weak reads missed their client's own commits after a stall of an eighth of the timeout. | The node waited half of its time, but a client's first try gives it only a quarter. | A first try that runs out of time no longer drops back below the client's commits. |
 | One writer that set three hot entities without reading them cut strong transfers from 488 to 171 a second. No answer was wrong. | Probably its prepare on one shard and a turn on another waited for each other. | A prepare waits only briefly for a turn. The check did not time this again. |
-| **Open.** Ten weak reads missed their client's own commits, 0.2 to 0.6 s after a cut between two nodes was lifted. They lagged up to 0.71 s. | A lane gives up at once on a shard whose leader it has missed for 3 s. The judge counts the cluster as connected once the cut is lifted and `status` says healthy, but connections [take about a second](../docs/replication.md#connections) to return. | Probably the judge's rule starts too early. It was left as it is. |
+| Ten weak reads missed their client's own commits, 0.2 to 0.6 s after a cut between two nodes was lifted. They lagged up to 0.71 s. | The first guess was that the judge counts the cluster as connected too early. But a node that had lost only a shard's leader dropped back at once, though a follower within its reach was about to be fresh enough. | It now waits for a follower that keeps up. `aNodeThatHasLostOnlyTheLeaderStillShowsAClientItsOwnCommits` failed on 12 of 12 seeds before. In a run of about 20 such cuts on each commit, the misses fell from 57 to 2. |
+| **Open.** Those two came 0.6 s after a cut was lifted, returned within 11 ms, and lagged up to 0.18 s. Both had a timeout of 0.9 s. | From reading the code: that wait needs over 100 ms of patience, and such a client's first try has 84 ms. So would any with a timeout of up to about 1 s. | Not fixed on f699070. |
 
 ## Method
 
@@ -59,7 +60,7 @@ Some clients are confined to one node each. Retention is 10 s, so pruning runs a
 | Wide | 4, 20 | All | Most of those, and two nodes cut off together |
 | Hot | 5, 6 | Mostly the accounts | Kill, stop, the pauses, cuts, splits and a move |
 | Links | 3, 5 | Mostly the long lists | Kills, pauses, cuts, splits, an empty and an old disk |
-| Machines | 5 machines of two cores, 6 | All, for 7 minutes | Power loss that drops unsynced writes: three times on one machine, and twice on all, once with one left down and once on slowed disks. Four partitions, two pauses, splits and moves. |
+| Machines | 5 machines of two cores, 6 | All, for 6 minutes | Power loss that drops unsynced writes: three times on one machine, and twice on all, once with one left down and once on slowed disks. Six partitions, two of them between two machines only, two pauses, splits and moves. |
 
 **The judge** applies each branch's commits, in the order of their stamps, to a model of its own, and compares every read
 with it. It works out merges itself. Link lists are compared by their length and a 62-bit hash. `Branch.read` gives no stamp, so its
@@ -68,6 +69,9 @@ and phantoms are also judged without stamps.
 
 One limit was corrected before the last runs. A read that left out own commits had to have waited 90% of half its timeout, and one
 had waited 87%. The client keeps up to 250 ms of the timeout back, so the limit is now 95% of half of the rest.
+The third model found that **less strict than the documents**, which name no such reserve: for a timeout of 0.9 s it asks for 0.32 s, and
+they for 0.45 s. For the other timeouts it is stricter than before. So the results list the waits themselves. The rule also
+excuses a read without asking whether a shard lacked a leader, or whether a fresh replica could be reached.
 
 **It can fail.** 24 falsifications are made in a copy of one history, one at a time, and the rule meant for each must object:
 a lost commit, a refused one that is there, half a transfer, a dirty read, two kinds of stale strong read, three of stale weak read, a
@@ -107,41 +111,45 @@ From the promises P1 to P7, the interface, and the pages under `docs/`.
 
 ## Results
 
-On commit 7d18db9 **every promise in the list held in the five runs**, and all 24 falsifications were caught. Two more hot runs
-followed, on five nodes and on three, with 397,684 transactions. One of them had the open finding above; nothing else failed.
+On commit f699070 **every promise in the list held in the five runs**. One more hot run, with 199,802 transactions and no fault
+but cuts between two nodes, **broke the rule on own commits twice**: the open finding above. On 7d18db9 the same five runs had held, and
+one of two further hot runs had shown the ten reads.
+
+The judge caught 23 of the 24 falsifications. The other falsified nothing: it moved a strong read 2 s later, and nothing that it had read
+changed in that time. Made on all 29 reads that it could have picked, it left 9 stale, and the judge objected to exactly those.
 
 | | Five | Wide | Hot | Links | Machines |
 | --- | --- | --- | --- | --- | --- |
-| Transactions | 247,749 | 243,223 | 169,278 | 280,454 | 356,306 |
-| In the median second, and the best | 1,120, 1,674 | 1,129, 1,755 | 757, 1,651 | 1,313, 2,810 | 887, 1,774 |
-| P1: commits | 74,568 | 73,033 | 85,141 | 74,130 | 103,961 |
-| P1: unknown outcomes, resolved | 58 | 51 | 34 | 59 | 107 |
-| P2: strong commits judged at their stamp | 16,694 | 15,789 | 39,648 | 12,666 | 23,474 |
-| P2: strong, and weak, commits on the hot entities of `main` | 4,203, 10,546 | 3,970, 9,732 | 8,309, 20,527 | 4,084, 2,820 | 3,647, 12,644 |
-| P2: strong snapshots judged for freshness | 32,422 | 31,324 | 53,629 | 27,387 | 43,950 |
-| P2: calls made without a majority | 88 | 113 | 150 | 117 | 85 |
-| P2: worst overrun of a timeout | 0.38 s | 0.26 s | 0 | 0.01 s | 0.23 s |
-| P3: reads compared at a stamp | 417,763 | 416,160 | 578,118 | 296,251 | 638,503 |
-| P3: Java's lists of 64 links or more | 133,081 | 128,564 | 14,520 | 200,983 | 191,441 |
-| P3: sums audited | 20,250 | 20,239 | 48,855 | 4,036 | 32,371 |
-| P3: refusals judged | 6,410 | 5,870 | 1,529 | 2,803 | 8,456 |
-| P4: weak reads while connected | 96,096 | 95,024 | 46,892 | 126,369 | 172,280 |
-| P4: their worst lag | 0.06 s | 0.32 s | 0.25 s | 0.31 s | 0.50 s |
-| P4: served by a cut-off node | – | – | – | 36 of 36 | – |
-| P5: forks | 319 | 337 | 146 | 171 | 522 |
-| P5: transactions that read them | 26,174 | 25,761 | 50,964 | 22,526 | 40,864 |
-| P6: passes | 70 | 66 | 42 | 43 | 101 |
-| P6: cycles collected, and revived | 208, 130 | 206, 142 | 25, 15 | 26, 15 | 364, 238 |
-| P7: syncs finished, and killed | 33, 8 | 29, 9 | – | – | 48, 13 |
-| P7: transactions that read mirrors | 9,070 | 9,298 | – | – | 17,074 |
-| Merges, and of those crossed | 399, 199 | 594, 354 | – | 67, 0 | 972, 608 |
-| Splits, and changes of a replica set | 3, 20 | 3, 27 | 4, 4 | 2, 0 | 5, 10 |
+| Transactions | 197,781 | 197,370 | 155,526 | 291,289 | 279,600 |
+| In the median second, and the best | 853, 1,429 | 853, 1,493 | 720, 1,750 | 1,387, 2,977 | 778, 1,284 |
+| P1: commits | 57,363 | 60,172 | 76,574 | 77,622 | 80,434 |
+| P1: unknown outcomes, resolved | 56 | 41 | 37 | 40 | 110 |
+| P2: strong commits judged at their stamp | 13,295 | 12,871 | 35,071 | 13,348 | 19,057 |
+| P2: strong, and weak, commits on the hot entities of `main` | 2,628, 6,368 | 2,577, 10,670 | 7,286, 18,606 | 4,455, 3,088 | 2,679, 9,614 |
+| P2: strong snapshots judged for freshness | 25,685 | 24,959 | 48,791 | 28,888 | 35,503 |
+| P2: calls made without a majority | 95 | 14 | 80 | 107 | 92 |
+| P2: worst overrun of a timeout | 0 | 0.10 s | 0 | 0 | 0.51 s |
+| P3: reads compared at a stamp | 337,864 | 346,766 | 515,207 | 307,777 | 502,396 |
+| P3: Java's lists of 64 links or more | 109,881 | 105,177 | 14,652 | 203,109 | 148,387 |
+| P3: sums audited | 15,580 | 17,500 | 42,732 | 4,271 | 24,775 |
+| P3: refusals judged | 5,150 | 5,133 | 1,420 | 2,929 | 6,663 |
+| P4: weak reads while connected | 74,372 | 88,314 | 36,747 | 113,724 | 125,839 |
+| P4: their worst lag | 0.10 s | 0.53 s | 0.11 s | 0.45 s | 0.81 s |
+| P4: served by a cut-off node | – | – | – | 113 of 113 | – |
+| P5: forks | 303 | 281 | 142 | 187 | 441 |
+| P5: transactions that read them | 21,700 | 21,169 | 45,421 | 23,517 | 33,151 |
+| P6: passes | 62 | 59 | 42 | 46 | 88 |
+| P6: cycles collected, and revived | 214, 141 | 212, 146 | 24, 16 | 23, 14 | 339, 210 |
+| P7: syncs finished, and killed | 28, 9 | 19, 6 | – | – | 53, 11 |
+| P7: transactions that read mirrors | 9,256 | 8,904 | – | – | 16,017 |
+| Merges, and of those crossed | 245, 93 | 229, 96 | – | 68, 0 | 519, 296 |
+| Splits, and changes of a replica set | 1, 14 | 2, 26 | 2, 3 | 2, 0 | 5, 7 |
 
-Within the rules, but worth knowing:
+Within the judge's rules, but worth knowing:
 
-- With no fault on, 17 weak reads left out own commits after the documented wait. All had a timeout of 0.9 s.
-- After a power loss on all machines, three weak reads were 113 s old, while some shards still had no leader.
-- Merges between two forks waited up to 198 s around faults. Three pairs were still waiting when their runs ended, and were not judged further.
+- With no fault on, 10 weak reads left out own commits after 0.445 to 0.55 s. All had a timeout of 0.9 s, so three fell up to 5 ms short of the documented half.
+- During cuts and losses of a majority, weak reads were up to 15 s old. On 7d18db9, three were 113 s old after a power loss on all machines.
+- Merges between two forks waited up to 236 s around faults. Three pairs were still waiting when their runs ended, and were not judged further.
 - A transaction that names a missing entity and then creates it, or links from one to what it then deletes, can be refused
   with `AlreadyExists` or `StillLinked` instead of `NotFound`.
 
