@@ -144,7 +144,7 @@ final class WeakSnapshot implements Snapshot {
             tooShort && deadline.millisLeft() < given * 3 / 4 && gateway.catalog().isInReach();
         // Only the leader is out of reach: a follower that keeps up will soon be fresh enough.
         boolean catchingUp =
-            firstPatience.millisLeft() > Deadline.LONGEST_PAUSE_MILLIS
+            (tooShort || firstPatience.millisLeft() > Deadline.LONGEST_PAUSE_MILLIS)
                 && served > gateway.clock().now() - KEEPING_UP;
         if (!dropBack(served, stalled || catchingUp ? Math.max(lowest, ownLast) : lowest)) {
           deadline.backOff(tries + Byte.SIZE, failure);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.Begin;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
@@ -90,6 +91,11 @@ class AvailabilityTest {
             assertThat(read.number(stage.right, "level")).isEqualTo(level);
             stage.world.sleep(130);
           }
+
+          SimBranch hasty = stage.cluster.client(stage.node(2)).withTimeout(160).branch(stage.main);
+          long ahead = stage.commitAbove(writer.latestStamp() + 2 * Stamps.SECOND, stage.right, 0);
+          Begin.Builder firstTry = Begin.newBuilder().setOwnLast(ahead).setFirstTry(true);
+          assertThat(codeOf(() -> hasty.begin(firstTry).get(stage.left))).isEqualTo(UNAVAILABLE);
         });
   }
 
