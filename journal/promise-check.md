@@ -3,7 +3,7 @@
 Twice, a model that had written none of the store listed what it promises, recorded clients' histories while real
 nodes failed, and judged them. The recorders and the judges are model-written, and share no code with the store, the
 simulation, `torture` or each other. They are kept out of the repository, so that the next check starts from a fresh
-reading. The method, the list and the results below are those of the second check, which a third model ran again, unchanged, after the last fix.
+reading. The method, the list and the results below are those of the second check, which a third and a fourth model ran again, unchanged, after the last fixes.
 
 ## What the first check found
 
@@ -34,7 +34,7 @@ drop changes too, and such merges now [take turns](merge.md#merges-that-cross).
 | With no fault on, weak reads missed their client's own commits after a stall of an eighth of the timeout. | The node waited half of its time, but a client's first try gives it only a quarter. | A first try that runs out of time no longer drops back below the client's commits. |
 | One writer that set three hot entities without reading them cut strong transfers from 488 to 171 a second. No answer was wrong. | Probably its prepare on one shard and a turn on another waited for each other. | A prepare waits only briefly for a turn. The check did not time this again. |
 | Ten weak reads missed their client's own commits, 0.2 to 0.6 s after a cut between two nodes was lifted. They lagged up to 0.71 s. | The first guess was that the judge counts the cluster as connected too early. But a node that had lost only a shard's leader dropped back at once, though a follower within its reach was about to be fresh enough. | It now waits for a follower that keeps up. `aNodeThatHasLostOnlyTheLeaderStillShowsAClientItsOwnCommits` failed on 12 of 12 seeds before. In a run of about 20 such cuts on each commit, the misses fell from 57 to 2. |
-| **Open.** Those two came 0.6 s after a cut was lifted, returned within 11 ms, and lagged up to 0.18 s. Both had a timeout of 0.9 s. | From reading the code: that wait needs over 100 ms of patience, and such a client's first try has 84 ms. So would any with a timeout of up to about 1 s. | Not fixed on f699070. |
+| Those two came 0.6 s after a cut was lifted, returned within 11 ms, and lagged up to 0.18 s. Both had a timeout of 0.9 s. | From reading the code: that wait needed over 100 ms of patience, and such a client's first try has 84 ms. So would any with a timeout of up to about 1 s. | Since db35a95 such a first try fails and is repeated. The same test covers it. One run of 18 such cuts broke the rule nowhere, and the misses during the cuts, which the judge allows, fell from 396 to 2. |
 
 ## Method
 
@@ -60,7 +60,7 @@ Some clients are confined to one node each. Retention is 10 s, so pruning runs a
 | Wide | 4, 20 | All | Most of those, and two nodes cut off together |
 | Hot | 5, 6 | Mostly the accounts | Kill, stop, the pauses, cuts, splits and a move |
 | Links | 3, 5 | Mostly the long lists | Kills, pauses, cuts, splits, an empty and an old disk |
-| Machines | 5 machines of two cores, 6 | All, for 6 minutes | Power loss that drops unsynced writes: three times on one machine, and twice on all, once with one left down and once on slowed disks. Six partitions, two of them between two machines only, two pauses, splits and moves. |
+| Machines | 5 machines of two cores, 6 | All, for 4 minutes | Power loss that drops unsynced writes: twice on one machine, and once on all. Five partitions, one of them one-way and two between two machines only, a pause, splits and moves. |
 
 **The judge** applies each branch's commits, in the order of their stamps, to a model of its own, and compares every read
 with it. It works out merges itself. Link lists are compared by their length and a 62-bit hash. `Branch.read` gives no stamp, so its
@@ -69,8 +69,8 @@ and phantoms are also judged without stamps.
 
 One limit was corrected before the last runs. A read that left out own commits had to have waited 90% of half its timeout, and one
 had waited 87%. The client keeps up to 250 ms of the timeout back, so the limit is now 95% of half of the rest.
-The third model found that **less strict than the documents**, which name no such reserve: for a timeout of 0.9 s it asks for 0.32 s, and
-they for 0.45 s. For the other timeouts it is stricter than before. So the results list the waits themselves. The rule also
+The third model found that **less strict than the documents**, which named no such reserve: for a timeout of 0.9 s it asks for 0.32 s, and
+they asked for 0.45 s. Since db35a95 they name it. For the other timeouts it is stricter than before. So the results list the waits themselves. The rule also
 excuses a read without asking whether a shard lacked a leader, or whether a fresh replica could be reached.
 
 **It can fail.** 24 falsifications are made in a copy of one history, one at a time, and the rule meant for each must object:
@@ -111,45 +111,44 @@ From the promises P1 to P7, the interface, and the pages under `docs/`.
 
 ## Results
 
-On commit f699070 **every promise in the list held in the five runs**. One more hot run, with 199,802 transactions and no fault
-but cuts between two nodes, **broke the rule on own commits twice**: the open finding above. On 7d18db9 the same five runs had held, and
-one of two further hot runs had shown the ten reads.
+On commit db35a95 **every promise in the list held in the five runs**, and in one more hot run, with 215,641 transactions and no fault
+but cuts between two nodes. On 7d18db9 and f699070 the five runs had held too, and further hot runs had shown the last two findings above.
 
-The judge caught 23 of the 24 falsifications. The other falsified nothing: it moved a strong read 2 s later, and nothing that it had read
-changed in that time. Made on all 29 reads that it could have picked, it left 9 stale, and the judge objected to exactly those.
+The judge caught 22 of the 24 falsifications. The history had no material for the strong read without a majority, and the stale read with
+a fixed snapshot went unnoticed, for a reason that was not established. The same judge caught both on f699070.
 
 | | Five | Wide | Hot | Links | Machines |
 | --- | --- | --- | --- | --- | --- |
-| Transactions | 197,781 | 197,370 | 155,526 | 291,289 | 279,600 |
-| In the median second, and the best | 853, 1,429 | 853, 1,493 | 720, 1,750 | 1,387, 2,977 | 778, 1,284 |
-| P1: commits | 57,363 | 60,172 | 76,574 | 77,622 | 80,434 |
-| P1: unknown outcomes, resolved | 56 | 41 | 37 | 40 | 110 |
-| P2: strong commits judged at their stamp | 13,295 | 12,871 | 35,071 | 13,348 | 19,057 |
-| P2: strong, and weak, commits on the hot entities of `main` | 2,628, 6,368 | 2,577, 10,670 | 7,286, 18,606 | 4,455, 3,088 | 2,679, 9,614 |
-| P2: strong snapshots judged for freshness | 25,685 | 24,959 | 48,791 | 28,888 | 35,503 |
-| P2: calls made without a majority | 95 | 14 | 80 | 107 | 92 |
-| P2: worst overrun of a timeout | 0 | 0.10 s | 0 | 0 | 0.51 s |
-| P3: reads compared at a stamp | 337,864 | 346,766 | 515,207 | 307,777 | 502,396 |
-| P3: Java's lists of 64 links or more | 109,881 | 105,177 | 14,652 | 203,109 | 148,387 |
-| P3: sums audited | 15,580 | 17,500 | 42,732 | 4,271 | 24,775 |
-| P3: refusals judged | 5,150 | 5,133 | 1,420 | 2,929 | 6,663 |
-| P4: weak reads while connected | 74,372 | 88,314 | 36,747 | 113,724 | 125,839 |
-| P4: their worst lag | 0.10 s | 0.53 s | 0.11 s | 0.45 s | 0.81 s |
-| P4: served by a cut-off node | – | – | – | 113 of 113 | – |
-| P5: forks | 303 | 281 | 142 | 187 | 441 |
-| P5: transactions that read them | 21,700 | 21,169 | 45,421 | 23,517 | 33,151 |
-| P6: passes | 62 | 59 | 42 | 46 | 88 |
-| P6: cycles collected, and revived | 214, 141 | 212, 146 | 24, 16 | 23, 14 | 339, 210 |
-| P7: syncs finished, and killed | 28, 9 | 19, 6 | – | – | 53, 11 |
-| P7: transactions that read mirrors | 9,256 | 8,904 | – | – | 16,017 |
-| Merges, and of those crossed | 245, 93 | 229, 96 | – | 68, 0 | 519, 296 |
-| Splits, and changes of a replica set | 1, 14 | 2, 26 | 2, 3 | 2, 0 | 5, 7 |
+| Transactions | 203,976 | 180,772 | 147,058 | 219,951 | 200,399 |
+| In the median second, and the best | 893, 1,508 | 819, 1,649 | 661, 1,838 | 968, 2,638 | 823, 1,288 |
+| P1: commits | 59,742 | 52,861 | 74,906 | 57,550 | 57,661 |
+| P1: unknown outcomes, resolved | 31 | 61 | 27 | 42 | 39 |
+| P2: strong commits judged at their stamp | 13,418 | 11,750 | 33,417 | 10,659 | 13,592 |
+| P2: strong, and weak, commits on the hot entities of `main` | 2,706, 6,984 | 2,376, 7,132 | 7,205, 20,385 | 3,400, 3,110 | 2,537, 7,843 |
+| P2: strong snapshots judged for freshness | 26,166 | 22,958 | 46,229 | 22,695 | 25,810 |
+| P2: calls made without a majority | 21 | 85 | 81 | 27 | 20 |
+| P2: worst overrun of a timeout | 0.37 s | 0.12 s | 0.01 s | 0 | 0 |
+| P3: reads compared at a stamp | 352,397 | 321,857 | 473,960 | 239,827 | 357,479 |
+| P3: Java's lists of 64 links or more | 111,799 | 97,329 | 13,365 | 150,929 | 104,684 |
+| P3: sums audited | 16,813 | 15,771 | 38,794 | 3,867 | 17,417 |
+| P3: refusals judged | 4,972 | 4,659 | 1,369 | 2,347 | 5,477 |
+| P4: weak reads while connected | 80,730 | 78,177 | 42,257 | 89,682 | 90,869 |
+| P4: their worst lag | 0.55 s | 0.44 s | 0.20 s | 0.37 s | 0.34 s |
+| P4: served by a cut-off node | – | – | – | 87 of 87 | – |
+| P5: forks | 300 | 289 | 117 | 205 | 322 |
+| P5: transactions that read them | 21,995 | 20,080 | 42,728 | 18,388 | 23,012 |
+| P6: passes | 61 | 61 | 47 | 43 | 60 |
+| P6: cycles collected, and revived | 206, 155 | 209, 140 | 22, 14 | 24, 16 | 228, 154 |
+| P7: syncs finished, and killed | 30, 9 | 25, 9 | – | – | 27, 13 |
+| P7: transactions that read mirrors | 8,759 | 8,752 | – | – | 10,054 |
+| Merges, and of those crossed | 269, 115 | 621, 378 | – | 75, 0 | 594, 367 |
+| Splits, and changes of a replica set | 3, 16 | 3, 27 | 3, 4 | 1, 0 | 3, 3 |
 
 Within the judge's rules, but worth knowing:
 
-- With no fault on, 10 weak reads left out own commits after 0.445 to 0.55 s. All had a timeout of 0.9 s, so three fell up to 5 ms short of the documented half.
-- During cuts and losses of a majority, weak reads were up to 15 s old. On 7d18db9, three were 113 s old after a power loss on all machines.
-- Merges between two forks waited up to 236 s around faults. Three pairs were still waiting when their runs ended, and were not judged further.
+- With no fault on, 4 weak reads in the six runs left out own commits after 0.35 to 0.50 s. All had a timeout of 0.9 s, so two fell short of half of it, within the client's reserve.
+- During cuts and losses of a majority, weak reads were up to 11 s old. On 7d18db9, three were 113 s old after a power loss on all machines.
+- Merges waited up to 178 s around faults. Two crossed pairs were still waiting when their runs ended, and were not judged further.
 - A transaction that names a missing entity and then creates it, or links from one to what it then deletes, can be refused
   with `AlreadyExists` or `StillLinked` instead of `NotFound`.
 
@@ -161,6 +160,7 @@ Within the judge's rules, but worth knowing:
 - `import`, `export`, backup, tokens and roles, the limits on sizes, and overload.
 - The order of links in a list, eviction from the client's cache, and a branch id that is used again.
 - Own commits in weak reads while a fault is on, and a cut-off node's weak reads on separate machines.
+- On this commit, power loss on slowed disks or with a machine left down, which f699070 passed.
 - Corrupt or full disks, and a disk rolled back in place.
 - Leases that run out, and `resolve()` after an hour.
 - Merges through a third branch, and those that keep an entity which the source deleted.
