@@ -38,6 +38,7 @@ class EntityState:
     props: dict[str, Any]
     content_size: int
     content_hash: bytes
+    kept: bool = False
 
 
 @dataclass(frozen=True)
@@ -224,5 +225,5 @@ def _entity_change(change: compare_pb2.EntityChange) -> EntityChange:
 
 def _state(state: compare_pb2.EntityState) -> EntityState:
     return EntityState(
-        state.type, decode_props(state.props), state.content_size, state.content_hash
+        state.type, decode_props(state.props), state.content_size, state.content_hash, state.kept
     )

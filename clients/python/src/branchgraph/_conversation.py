@@ -230,6 +230,6 @@ def _owner(edit: Edit) -> str:
     """The entity that an edit changes."""
     kind = edit.WhichOneof("kind") or ""
     change = getattr(edit, kind)
-    if kind == "delete":
-        return str(change)
+    if isinstance(change, str):
+        return change
     return str(change.source if kind in ("link", "unlink") else change.id)

@@ -125,15 +125,30 @@ class Transaction:
         return self._entities(request)
 
     def create(
-        self, id: str, type: str = "", props: Props | None = None, content: bytes | None = None
+        self,
+        id: str,
+        type: str = "",
+        props: Props | None = None,
+        content: bytes | None = None,
+        *,
+        kept: bool = False,
     ) -> None:
-        self._edit(Edit(create=_entity(id, type, props, content)))
+        self._edit(Edit(create=_entity(id, type, props, content, kept)))
 
     def put(
-        self, id: str, type: str = "", props: Props | None = None, content: bytes | None = None
+        self,
+        id: str,
+        type: str = "",
+        props: Props | None = None,
+        content: bytes | None = None,
+        *,
+        kept: bool = False,
     ) -> None:
-        """Creates the entity, or else sets the props given, and the type and content if given."""
-        self._edit(Edit(put=_entity(id, type, props, content)))
+        """Creates the entity, or else sets the props given, and the type and content if given.
+
+        `kept=True` also keeps it. A put never releases.
+        """
+        self._edit(Edit(put=_entity(id, type, props, content, kept)))
 
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""
@@ -168,6 +183,14 @@ class Transaction:
     def delete(self, id: str) -> None:
         """Deletes an entity with its outgoing links. Refused while another entity links to it."""
         self._edit(Edit(delete=text("an id", id)))
+
+    def keep(self, id: str) -> None:
+        """Makes the entity a root of its own: the collector leaves it, and all that it reaches."""
+        self._edit(Edit(keep=text("an id", id)))
+
+    def release(self, id: str) -> None:
+        """Undoes `keep`. If no root reaches the entity, it is collected one retention later."""
+        self._edit(Edit(release=text("an id", id)))
 
     def commit(self) -> int:
         """Commits, and returns the stamp; for a transaction without edits, its snapshot.
@@ -247,8 +270,10 @@ def _listing(id: str, type: str | None, incoming: bool) -> Request:
     return request
 
 
-def _entity(id: str, type: str, props: Props | None, content: bytes | None) -> graph_pb2.Entity:
-    entity = graph_pb2.Entity(id=text("an id", id), type=text("a type", type))
+def _entity(
+    id: str, type: str, props: Props | None, content: bytes | None, kept: bool
+) -> graph_pb2.Entity:
+    entity = graph_pb2.Entity(id=text("an id", id), type=text("a type", type), kept=bool(kept))
     encode_props(props, entity.props)
     if content is not None:
         entity.content = content_bytes(content)

@@ -24,12 +24,16 @@ _CONTENT_BYTES_MAX = 16 << 20
 
 @dataclass(frozen=True, slots=True)
 class Entity:
-    """An entity as it was read. `content` is None unless it was asked for."""
+    """An entity as it was read. `content` is None unless it was asked for.
+
+    `kept` says whether it is a root of its own: see `Transaction.keep`.
+    """
 
     id: str
     type: str
     props: dict[str, Any]
     content: bytes | None = None
+    kept: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,9 +51,8 @@ class Link:
 
 
 def decode_entity(entity: graph_pb2.Entity, content: bool) -> Entity:
-    return Entity(
-        entity.id, entity.type, decode_props(entity.props), entity.content if content else None
-    )
+    props = decode_props(entity.props)
+    return Entity(entity.id, entity.type, props, entity.content if content else None, entity.kept)
 
 
 def decode_link(link: graph_pb2.Link) -> Link:

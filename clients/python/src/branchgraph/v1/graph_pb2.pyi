@@ -17,16 +17,18 @@ STILL_LINKED: ErrorCode
 UNAVAILABLE: ErrorCode
 
 class Entity(_message.Message):
-    __slots__ = ["content", "id", "props", "type"]
+    __slots__ = ["content", "id", "kept", "props", "type"]
     CONTENT_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    KEPT_FIELD_NUMBER: _ClassVar[int]
     PROPS_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     content: bytes
     id: str
+    kept: bool
     props: _containers.RepeatedCompositeFieldContainer[Prop]
     type: str
-    def __init__(self, id: _Optional[str] = ..., type: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ..., content: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., type: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ..., content: _Optional[bytes] = ..., kept: bool = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ["key", "props", "source", "target", "type"]

@@ -51,24 +51,28 @@ class Committed(_message.Message):
     def __init__(self, stamp: _Optional[int] = ...) -> None: ...
 
 class Edit(_message.Message):
-    __slots__ = ["add", "create", "delete", "link", "put", "set", "set_content", "unlink"]
+    __slots__ = ["add", "create", "delete", "keep", "link", "put", "release", "set", "set_content", "unlink"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
+    KEEP_FIELD_NUMBER: _ClassVar[int]
     LINK_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
     SET_CONTENT_FIELD_NUMBER: _ClassVar[int]
     SET_FIELD_NUMBER: _ClassVar[int]
     UNLINK_FIELD_NUMBER: _ClassVar[int]
     add: SetProps
     create: _graph_pb2.Entity
     delete: str
+    keep: str
     link: _graph_pb2.Link
     put: _graph_pb2.Entity
+    release: str
     set: SetProps
     set_content: SetContent
     unlink: _graph_pb2.Link
-    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ...) -> None: ...
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ...) -> None: ...
 
 class Entities(_message.Message):
     __slots__ = ["cursor", "found"]

@@ -15,6 +15,8 @@ public final class Anchors {
       case LINK -> edit.getLink().getSource();
       case UNLINK -> edit.getUnlink().getSource();
       case DELETE -> edit.getDelete();
+      case KEEP -> edit.getKeep();
+      case RELEASE -> edit.getRelease();
       case KIND_NOT_SET -> "";
     };
   }

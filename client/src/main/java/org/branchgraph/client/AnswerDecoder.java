@@ -150,6 +150,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
     String type = "";
     Map<String, Object> props = null;
     ByteString content = ByteString.EMPTY;
+    boolean kept = false;
     int outer = enter();
     for (int tag; (tag = in.readTag()) != 0; ) {
       switch (tag) {
@@ -157,11 +158,12 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 2 << 3 | SIZED -> type = name();
         case 3 << 3 | SIZED -> props = prop(props);
         case 4 << 3 | SIZED -> content = in.readBytes();
+        case 5 << 3 | NUMBER -> kept = in.readBool();
         default -> in.skipField(tag);
       }
     }
     in.popLimit(outer);
-    return new Entity(id, type, sealed(props), content);
+    return new Entity(id, type, sealed(props), content, kept);
   }
 
   private Answer.Links linkPage() throws IOException {

@@ -194,6 +194,16 @@ public final class Transaction implements AutoCloseable {
     edit(Edit.newBuilder().setDelete(Edits.id(id)).build());
   }
 
+  /** Makes the entity a root of its own: the collector leaves it, and all that it reaches. */
+  public void keep(String id) {
+    edit(Edit.newBuilder().setKeep(Edits.id(id)).build());
+  }
+
+  /** Undoes {@link #keep}. If no root reaches the entity, it is collected one retention later. */
+  public void release(String id) {
+    edit(Edit.newBuilder().setRelease(Edits.id(id)).build());
+  }
+
   /** Adds an edit in its wire form, which saves bulk loaders a conversion. */
   public synchronized void edit(Edit edit) {
     if (!open) {

@@ -1,7 +1,9 @@
 package org.branchgraph.core.compare;
 
+import com.google.protobuf.ByteString;
 import org.branchgraph.api.DigestPage;
 import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
 import org.branchgraph.core.graph.Keys;
 
 /** A graph's digest is the sum of the hashes of its entities, as users see them, and its links. */
@@ -16,8 +18,8 @@ final class Digests {
       Change change =
           new Change(
               Keys.header(entity.getId()),
-              entity.hasBefore() ? entity.getBefore().toByteString() : null,
-              entity.hasAfter() ? entity.getAfter().toByteString() : null);
+              entity.hasBefore() ? hashed(entity.getBefore()) : null,
+              entity.hasAfter() ? hashed(entity.getAfter()) : null);
       sum = sum.plus(Sum.of(change));
       entities += growth(change);
     }
@@ -30,6 +32,11 @@ final class Digests {
         .setLow(sum.low())
         .setEntities(entities)
         .setLinks(links);
+  }
+
+  /** Being kept says how long an entity stays, and nothing about the graph. */
+  private static ByteString hashed(EntityState state) {
+    return (state.getKept() ? state.toBuilder().clearKept().build() : state).toByteString();
   }
 
   private static int growth(Change change) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Entities {
   private Entities() {}
 
-  /** The records of the entity's type, props and content. */
+  /** The records of the entity's type, props and content, and of its being kept. */
   public static Span body(String id) {
     return Spans.entity(id, Part.HEADER, Part.CONTENT);
   }
@@ -32,7 +32,10 @@ public final class Entities {
       return null;
     }
     EntityState.Builder state =
-        EntityState.newBuilder().setType(entity.getType()).addAllProps(entity.getPropsList());
+        EntityState.newBuilder()
+            .setType(entity.getType())
+            .addAllProps(entity.getPropsList())
+            .setKept(entity.getKept());
     if (Keys.part(body.getLast().getKey()) == Part.CONTENT) {
       ContentRef content = Protos.parse(ContentRef.parser(), body.getLast().getValue());
       state.setContentSize(content.getSize()).setContentHash(content.getHash());

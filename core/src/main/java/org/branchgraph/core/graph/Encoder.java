@@ -7,8 +7,8 @@ import com.google.protobuf.WireFormat;
 import org.branchgraph.core.store.LengthPrefix;
 
 /**
- * Writes protobuf fields into an array that is known to be large enough. All the fields here have a
- * length, and a number that fits in one byte.
+ * Writes protobuf fields into an array that is known to be large enough. All the fields here but
+ * flags have a length, and all have a number that fits in one byte.
  */
 final class Encoder {
   /** The most that a field takes beyond its bytes. */
@@ -52,6 +52,12 @@ final class Encoder {
   void field(int number, ByteString bytes) {
     Slice slice = Slice.of(bytes);
     field(number, slice.array, slice.from, slice.to);
+  }
+
+  /** Writes a bool that is true. */
+  void flag(int number) {
+    out[size++] = (byte) (number << 3 | WireFormat.WIRETYPE_VARINT);
+    out[size++] = 1;
   }
 
   /** Copies an encoded field under another number, and returns where it ended. */

@@ -29,6 +29,18 @@ public final class Keys {
     return of(id, Part.PROP, name);
   }
 
+  /**
+   * The record that is live while the entity is kept. It is stored as a removed prop, under the one
+   * name that no prop can have, so that whatever carries an entity's body carries it too.
+   */
+  public static ByteString kept(String id) {
+    return prop(id, "");
+  }
+
+  public static boolean isKept(ByteString key) {
+    return part(key) == Part.PROP && length(key, partOffset(key) + 1) == 0;
+  }
+
   public static ByteString content(String id) {
     return of(id, Part.CONTENT);
   }

@@ -66,6 +66,8 @@ public final class Limits {
       case LINK -> checkLink(edit.getLink());
       case UNLINK -> checkLink(edit.getUnlink());
       case DELETE -> checkDeletable(edit.getDelete());
+      case KEEP -> checkId(edit.getKeep());
+      case RELEASE -> checkId(edit.getRelease());
       case KIND_NOT_SET -> throw INVALID_ARGUMENT.because("an edit is empty or of unknown kind");
     }
   }

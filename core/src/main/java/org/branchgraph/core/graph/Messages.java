@@ -97,8 +97,12 @@ public final class Messages {
     }
     List<Change> changes = new ArrayList<>();
     for (record.next(); record.valid() && record.part() == Part.PROP; record.next()) {
-      changes.add(
-          new Change(record.partOffset() + 1 + Short.BYTES, record.keyEnd, record.valueEnd));
+      int name = record.partOffset() + 1 + Short.BYTES;
+      if (name == record.keyEnd) {
+        out.flag(Entity.KEPT_FIELD_NUMBER);
+      } else {
+        changes.add(new Change(name, record.keyEnd, record.valueEnd));
+      }
     }
     changes.sort((a, b) -> compareNames(array, a.name(), a.value(), b));
     writeProps(array, field, end, changes);

@@ -5,7 +5,7 @@ package org.branchgraph.core.graph;
 public enum Part {
   /** Its type and the props that it was created with. The entity exists while this does. */
   HEADER,
-  /** One prop set or removed since. */
+  /** One prop set or removed since; or under the empty name, {@link Keys#kept}. */
   PROP,
   CONTENT,
   /** The collector means to remove it, or has: see {@link Condemned}. */

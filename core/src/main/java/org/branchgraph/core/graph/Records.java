@@ -40,6 +40,11 @@ public final class Records {
     return Header.newBuilder().setType(type).addAllProps(tidy(props)).build().toByteString();
   }
 
+  /** What keeps the entity, or else releases it. */
+  public static Version kept(String id, boolean kept) {
+    return kept ? of(Keys.kept(id), ByteString.EMPTY) : tombstone(Keys.kept(id));
+  }
+
   public static Version content(String id, ByteString content) {
     Version.Builder record = Version.newBuilder().setKey(Keys.content(id));
     if (!content.isEmpty()) {

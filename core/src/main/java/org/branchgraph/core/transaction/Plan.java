@@ -104,7 +104,7 @@ final class Plan {
       case DELETE -> Spans.entity(edit.getDelete(), Part.HEADER, Part.IN);
       case ADD -> Spans.entity(edit.getAdd().getId(), Part.HEADER, Part.CONTENT);
       case PUT -> Spans.entity(edit.getPut().getId(), Part.HEADER, Part.CONDEMNED);
-      case CREATE, SET, SET_CONTENT, LINK, UNLINK, KIND_NOT_SET -> null;
+      case CREATE, SET, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE, KIND_NOT_SET -> null;
     };
   }
 
@@ -126,6 +126,8 @@ final class Plan {
       case DELETE -> delete(edit.getDelete(), found);
       case ADD -> add(edit.getAdd(), found);
       case PUT -> put(edit.getPut(), found);
+      case KEEP -> keep(edit.getKeep(), true);
+      case RELEASE -> keep(edit.getRelease(), false);
       case KIND_NOT_SET -> throw new IllegalArgumentException("an empty edit");
     }
   }
@@ -137,6 +139,14 @@ final class Plan {
     if (!entity.getContent().isEmpty()) {
       write(Records.content(entity.getId(), entity.getContent()));
     }
+    if (entity.getKept()) {
+      keep(entity.getId(), true);
+    }
+  }
+
+  private void keep(String id, boolean kept) {
+    require(id, true);
+    write(Records.kept(id, kept));
   }
 
   private void set(String id, Collection<Prop> props) {
@@ -207,6 +217,9 @@ final class Plan {
       write(Records.header(id, type, header.getPropsList()));
     }
     set(id, Props.changes(entity.getPropsList(), wanted.getPropsList()));
+    if (wanted.getKept() && !entity.getKept()) {
+      keep(id, true);
+    }
     if (!wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
       Version last = found.get(found.size() - (condemned ? 2 : 1));

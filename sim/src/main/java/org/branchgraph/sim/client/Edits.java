@@ -59,6 +59,14 @@ public interface Edits {
     edit(Edit.newBuilder().setDelete(id).build());
   }
 
+  default void keep(String id) {
+    edit(Edit.newBuilder().setKeep(id).build());
+  }
+
+  default void release(String id) {
+    edit(Edit.newBuilder().setRelease(id).build());
+  }
+
   private static Entity.Builder entity(
       String id, String type, Map<String, ?> props, ByteString content) {
     return Entity.newBuilder()

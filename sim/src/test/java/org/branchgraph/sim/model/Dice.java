@@ -27,7 +27,7 @@ public record Dice(World world, List<String> ids) {
   public Edit edit(Graph graph) {
     List<Edit> made = new ArrayList<>();
     Edits edits = made::add;
-    switch (world.random().nextInt(14)) {
+    switch (world.random().nextInt(16)) {
       case 0, 1 -> edits.create(id(), world.pick(TYPES), props(false), content());
       case 2 -> edits.put(id(), world.pick(List.of("T", "Tt", "")), props(true), content());
       case 3, 4 -> edits.set(id(), props(true));
@@ -38,6 +38,8 @@ public record Dice(World world, List<String> ids) {
         Arc arc = arc(graph);
         edits.unlink(arc.source(), arc.type(), arc.target(), arc.key());
       }
+      case 12 -> edits.keep(id());
+      case 13 -> edits.release(id());
       default -> edits.delete(id());
     }
     return made.getFirst();

@@ -26,20 +26,28 @@ import org.branchgraph.sim.client.Props;
 /** The reference model: a graph as two sorted maps, with no layers, versions, shards or keys. */
 public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String, Object>> links) {
   /** An entity, less its id. */
-  public record Thing(String type, Map<String, Object> props, ByteString content) {
+  public record Thing(String type, Map<String, Object> props, ByteString content, boolean kept) {
     static Thing of(Entity entity) {
-      return new Thing(entity.getType(), Props.toMap(entity.getPropsList()), entity.getContent());
+      return new Thing(
+          entity.getType(),
+          Props.toMap(entity.getPropsList()),
+          entity.getContent(),
+          entity.getKept());
     }
 
     Thing with(List<Prop> changes) {
       Map<String, Object> changed = new TreeMap<>(props);
       changed.putAll(Props.toMap(changes));
       changed.values().removeIf(Props.NONE::equals);
-      return new Thing(type, changed, content);
+      return new Thing(type, changed, content, kept);
     }
 
     Thing with(ByteString newContent) {
-      return new Thing(type, props, newContent);
+      return new Thing(type, props, newContent, kept);
+    }
+
+    Thing withKept(boolean nowKept) {
+      return new Thing(type, props, content, nowKept);
     }
 
     public long number(String prop) {
@@ -48,7 +56,8 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
 
     @Override
     public String toString() {
-      return "%s%s+%d#%x".formatted(type, props, content.size(), content.hashCode());
+      return "%s%s+%d#%x%s"
+          .formatted(type, props, content.size(), content.hashCode(), kept ? " kept" : "");
     }
   }
 
@@ -105,15 +114,21 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
       case LINK -> link(edit.getLink());
       case UNLINK -> unlink(Arc.of(edit.getUnlink()));
       case DELETE -> delete(edit.getDelete());
+      case KEEP -> keep(edit.getKeep(), true);
+      case RELEASE -> keep(edit.getRelease(), false);
       case KIND_NOT_SET -> INVALID_ARGUMENT;
     };
   }
 
   private ErrorCode put(Entity given) {
-    Thing old = entities.getOrDefault(given.getId(), new Thing("", Map.of(), ByteString.EMPTY));
+    Thing old =
+        entities.getOrDefault(given.getId(), new Thing("", Map.of(), ByteString.EMPTY, false));
     String type = given.getType().isEmpty() ? old.type() : given.getType();
     ByteString content = given.getContent().isEmpty() ? old.content() : given.getContent();
-    entities.put(given.getId(), new Thing(type, old.props(), content).with(given.getPropsList()));
+    entities.put(
+        given.getId(),
+        new Thing(type, old.props(), content, old.kept() || given.getKept())
+            .with(given.getPropsList()));
     return null;
   }
 
@@ -133,6 +148,12 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
 
   private ErrorCode setContent(String id, ByteString bytes) {
     return entities.computeIfPresent(id, (key, old) -> old.with(bytes)) == null ? NOT_FOUND : null;
+  }
+
+  private ErrorCode keep(String id, boolean kept) {
+    return entities.computeIfPresent(id, (key, old) -> old.withKept(kept)) == null
+        ? NOT_FOUND
+        : null;
   }
 
   private ErrorCode link(Link link) {
@@ -192,10 +213,16 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
     return seen;
   }
 
-  /** The root, and all that it reaches. */
+  /** The root and the kept entities, and all that they reach. */
   public SortedSet<String> live() {
     SortedSet<String> live = reach("root", false, null, Integer.MAX_VALUE);
     live.add("root");
+    entities.forEach(
+        (id, thing) -> {
+          if (thing.kept() && live.add(id)) {
+            live.addAll(reach(id, false, null, Integer.MAX_VALUE));
+          }
+        });
     return live;
   }
 

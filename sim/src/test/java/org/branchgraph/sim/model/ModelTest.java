@@ -7,6 +7,7 @@ import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 import static org.branchgraph.api.ErrorCode.STILL_LINKED;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -107,7 +108,7 @@ class ModelTest {
     private final SimClient client;
     private final Dice dice;
 
-    /** Every link that any branch has ever had. */
+    /** Every link that any branch has ever had, and every entity that one has ever kept. */
     private final Graph union = new Graph();
 
     private final List<Line> lines = new ArrayList<>();
@@ -214,6 +215,7 @@ class ModelTest {
         assertThat(stamp).isGreaterThanOrEqualTo(line.states().lastKey());
         line.commit(stamp, graph);
         union.links().putAll(graph.links());
+        union.entities().putAll(Maps.filterValues(graph.entities(), Graph.Thing::kept));
       } else {
         tx.commit();
       }

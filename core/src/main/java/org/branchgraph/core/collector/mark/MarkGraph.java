@@ -73,14 +73,18 @@ final class MarkGraph {
         vertices.addTarget(scan.getTargets(link));
       }
     }
-    // The roots are the targets of a vertex that stands for no entity.
-    if (scan.getYoungCount() > 0) {
-      stack.push(vertices.add(scan.getLayer(), 0, 0));
-      for (int i = 0; i < scan.getYoungCount(); i++) {
-        vertices.addTarget(scan.getYoung(i));
+    if (scan.getRootsCount() > 0) {
+      beginRoots(scan.getLayer());
+      for (int i = 0; i < scan.getRootsCount(); i++) {
+        vertices.addTarget(scan.getRoots(i));
       }
     }
     bequests.add(scan);
+  }
+
+  /** The roots are the targets of a vertex that stands for no entity. */
+  private void beginRoots(int layer) {
+    stack.push(vertices.add(layer, 0, 0));
   }
 
   /** The most memory that tracing what has been added will take. */
@@ -118,7 +122,11 @@ final class MarkGraph {
     doubles.forEach(some -> some.forEach(vertex -> away.set(vertex)));
     bequests.forEachInherited(
         (link, layer) -> {
-          away.set(vertices.add(layer, link.getSource(), 0));
+          if (link.hasSource()) {
+            away.set(vertices.add(layer, link.getSource(), 0));
+          } else {
+            beginRoots(layer);
+          }
           vertices.addTarget(link.getTarget());
         });
     bequests = new Bequests(lineage);

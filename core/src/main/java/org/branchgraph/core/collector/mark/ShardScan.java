@@ -28,6 +28,7 @@ final class ShardScan {
   private long entity;
   private int traits;
   private boolean deleted;
+  private boolean kept;
   private long newest;
   private long sweptAt;
 
@@ -74,20 +75,21 @@ final class ShardScan {
     entity = Fingerprints.of(first, ID_OFFSET, Walk.textLength(first, ID_OFFSET));
     traits = 0;
     deleted = false;
+    kept = false;
     newest = 0;
     sweptAt = 0;
     int linksBefore = summary.getTargetsCount();
     do {
       readRecord();
     } while (walk.isInEntityOf(first) && (walk.steps() < 2 * STEPS_PER_PAGE || !isAtLink()));
-    if (isYoung(newest)) {
-      summary.addYoung(entity);
+    boolean root = kept || isYoung(newest);
+    if (root) {
+      summary.addRoots(entity);
     }
-    // What is young is a root, and so no suspect.
-    int kept = deleted || isYoung(newest) ? traits & ~Traits.WRITTEN : traits;
+    int reported = deleted || root ? traits & ~Traits.WRITTEN : traits;
     int degree = summary.getTargetsCount() - linksBefore;
-    if (kept != 0 || degree > 0) {
-      summary.addEntities(entity).addTraits(kept).addDegrees(degree);
+    if (reported != 0 || degree > 0) {
+      summary.addEntities(entity).addTraits(reported).addDegrees(degree);
     }
   }
 
@@ -114,6 +116,7 @@ final class ShardScan {
     newest = Math.max(newest, walk.stamp());
     switch (part) {
       case HEADER -> readHeader();
+      case PROP -> readProp();
       case OUT -> readLink();
       default -> walk.skipRecord();
     }
@@ -143,6 +146,19 @@ final class ShardScan {
     }
   }
 
+  /** Forks inherit an entity's being kept, and give it up, as they would a link from nowhere. */
+  private void readProp() {
+    byte[] key = walk.key();
+    if (Walk.textLength(key, Walk.partOffset(key) + 3) > 0) {
+      walk.skipRecord();
+    } else if (layerIsLive && StoredValues.isLive(walk.value())) {
+      kept = true;
+      walk.skipRecord();
+    } else {
+      readBequests(BequeathedLink.newBuilder().setTarget(entity));
+    }
+  }
+
   private void readLink() {
     byte[] key = walk.key();
     int type = Walk.partOffset(key) + 3;
@@ -154,18 +170,18 @@ final class ShardScan {
       walk.skipRecord();
       return;
     }
-    long link = Keys.wideHash(key, Long.BYTES, key.length - Long.BYTES - Keys.STAMP_BYTES);
     if (!live && isYoung(walk.stamp())) {
-      summary.addYoung(target);
+      summary.addRoots(target);
     }
-    if (!live && lineage.parent(summary.getLayer()) != 0) {
-      summary.addCuts(CutLink.newBuilder().setLink(link).setStamp(walk.stamp()));
-    }
-    readBequests(BequeathedLink.newBuilder().setLink(link).setSource(entity).setTarget(target));
+    readBequests(BequeathedLink.newBuilder().setSource(entity).setTarget(target));
   }
 
   private void readBequests(BequeathedLink.Builder link) {
     byte[] first = walk.key();
+    link.setLink(Keys.wideHash(first, Long.BYTES, first.length - Long.BYTES - Keys.STAMP_BYTES));
+    if (!StoredValues.isLive(walk.value()) && lineage.parent(summary.getLayer()) != 0) {
+      summary.addCuts(CutLink.newBuilder().setLink(link.getLink()).setStamp(walk.stamp()));
+    }
     for (long until = Long.MAX_VALUE; walk.isInRecordOf(first); walk.next()) {
       if (lineage.forks(summary.getLayer(), 0, until).isEmpty()) {
         walk.skipRecord();

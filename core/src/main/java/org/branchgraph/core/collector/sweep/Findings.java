@@ -83,6 +83,7 @@ final class Findings {
     candidate.records++;
     switch (Keys.part(version.getKey())) {
       case HEADER -> candidate.state = candidate.id.equals(Keys.ROOT) ? State.KEPT : State.DOOMED;
+      case PROP -> candidate.state = Keys.isKept(version.getKey()) ? State.KEPT : candidate.state;
       case OUT -> candidate.targets.add(candidate(Keys.link(version.getKey()).getTarget()));
       case IN -> candidate.sources.add(candidate(Keys.link(version.getKey()).getSource()));
       case SOURCES_CONDEMNED -> candidate.sourcesCondemnedAt = version.getStamp();
