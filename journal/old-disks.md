@@ -39,7 +39,27 @@ Once the group has gone on, setting the old disk aside mends nothing: the third 
 history too. So the witness is the one to go. It halts and is not refilled, since it holds the only copy of
 acknowledged commits, and since several witnesses that all started afresh could cost another shard its majority.
 
+## A folder restored over itself
+
+`cp -a` and `rsync --delete` over the live folder kept the seal's inode, and so its time of birth. With the
+witness cut off, an acknowledged commit was lost. Rejecting the change time had been a wrong call: members
+that wait still answer each other, so a false alarm on all nodes holds up nothing while all are up.
+
+| Option | Outcome |
+| --- | --- |
+| The seal's change time alone | `rsync` leaves an unchanged seal alone, and so does a restore of some files. |
+| A time in each batch, compared with the segment's change time | A power cut can keep the inode's times and lose the batch, and the process's clock need not be the file system's. |
+| A segment's change time against its modification time | A segment is renamed into place, and `fdatasync` does not save its times, so a power cut looks the same. |
+| Rename the seal after each sync | Exact, but puts the file system's journal on the commit path. |
+| A seal replaced each second, and an unsynced file with the last synced batch | Built. A restore either brings that file back, which shows in its times, or leaves the log short of it. Each file is checked by itself, so any state that a power cut leaves is valid. It costs one 8-byte write for each sync. |
+
+The node looks before it creates anything in its folder, since that would hide that the folder was moved.
+
 ## What it does not catch
+
+A copy that is less than a second older than the node's last moment, of which the log and `synced` but not
+the seal are written back in place without their times. Nor a move of a folder above the node's, if another
+program has since created a file directly in it.
 
 A volume rolled back in place still loses writes if all its witnesses are out of reach. And a witness stores what it hears with its own next
 append, so after a crash of its own it may be one write behind.

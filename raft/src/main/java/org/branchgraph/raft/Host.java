@@ -15,7 +15,7 @@ import org.branchgraph.raft.wal.Wal;
 record Host(
     Path folder,
     Wal wal,
-    Seal seal,
+    Doubts doubts,
     Store store,
     ScheduledExecutorService loop,
     Executor workers,

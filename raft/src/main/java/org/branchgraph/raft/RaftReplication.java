@@ -93,7 +93,7 @@ public final class RaftReplication implements Replication, Closeable {
         new Host(
             folder,
             new Wal(folder, 2 * policy.segments()),
-            new Seal(folder),
+            new Doubts(),
             store,
             transport.loop(),
             task -> workers.execute(alarm.guard(task)),
@@ -117,8 +117,10 @@ public final class RaftReplication implements Replication, Closeable {
       log.finishReplay();
       new Spool(host, log.ledger()).recover();
     }
-    host.seal()
-        .inspect(Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet());
+    if (host.wal().seal().isBroken()) {
+      host.doubts()
+          .raise(Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet());
+    }
   }
 
   @Override
@@ -170,7 +172,7 @@ public final class RaftReplication implements Replication, Closeable {
     member.entries().retire();
     host.wal().sync(member.entries().ledger().restate());
     members.remove(member.group());
-    host.seal().clear(member.group());
+    host.doubts().clear(member.group());
   }
 
   private void flushSoon() {
@@ -187,7 +189,7 @@ public final class RaftReplication implements Replication, Closeable {
   private void tick() {
     if (!host.alarm().silenced()) {
       post.expireCalls();
-      host.seal().renewIfCleared(members.keySet(), host.workers());
+      host.doubts().renewIfCleared(host.wal().seal(), members.keySet(), host.workers());
       members.values().forEach(GroupMember::tick);
       if (host.wal().lacksSpares() && preparing.compareAndSet(false, true)) {
         host.workers().execute(this::prepareSpares);

@@ -183,13 +183,13 @@ final class Vouching {
     boolean allInReach =
         others.stream()
             .allMatch(other -> hasAnswered(other) || unreachable.contains(other.getNode()));
-    Seal seal = member.host().seal();
+    Doubts doubts = member.host().doubts();
     // So many that one of them was in every majority that this member was in.
     boolean everyWitness = others.isEmpty() || lastHeardNanos.size() > others.size() / 2;
     if (majority
         && (allInReach || hasWaitedForWitnesses())
-        && (everyWitness || !seal.doubts(member.group()))) {
-      seal.clear(member.group());
+        && (everyWitness || !doubts.include(member.group()))) {
+      doubts.clear(member.group());
       vouched.complete(null);
     }
   }

@@ -30,7 +30,12 @@ class AbsentWitnessTest extends ClusterFixture {
   @Test
   void aDiskRolledBackInPlaceIsFoundOutHoweverFarItHasComeSince() throws IOException {
     rollBackBehindTheWitness();
-    Files.delete(sealOf(restored));
+    // As with a snapshot of the volume, the node finds no trace when it starts in earnest.
+    restored.start();
+    restored.stop();
+    for (Path seal : sealsOf(restored)) {
+      Files.delete(seal);
+    }
     acknowledged.clear();
     start(unaware);
     for (int life = 0; life < 2; life++) {
@@ -57,16 +62,30 @@ class AbsentWitnessTest extends ClusterFixture {
     TestNode moved = follower();
     moved.stop();
     moved.restore(moved.backUp());
-    Path copied = sealOf(moved);
+    Path broken = moved.logFolder.resolve("seal-broken");
     start(moved);
     assertConverges(nodes);
-    await("a new seal", () -> !Files.exists(copied));
+    await("a new seal", () -> !Files.exists(broken));
 
     nodes.forEach(TestNode::stop);
     TestNode other = nodes.get((nodes.indexOf(moved) + 1) % nodes.size());
     start(moved);
     start(other);
     assertConverges(List.of(moved, other));
+  }
+
+  @Test
+  void aFalseAlarmOnEveryNodeKeepsNoneFromStarting() throws IOException {
+    found(3);
+    write(10, 100);
+    for (TestNode node : nodes) {
+      node.stop();
+      node.restore(node.backUp());
+    }
+    for (TestNode node : nodes) {
+      start(node);
+    }
+    assertConverges(nodes);
   }
 
   private void rollBackBehindTheWitness() throws IOException {
@@ -85,10 +104,9 @@ class AbsentWitnessTest extends ClusterFixture {
     restored.restore(backup);
   }
 
-  private static Path sealOf(TestNode node) {
+  private static List<Path> sealsOf(TestNode node) {
     return node.logFiles("").stream()
         .filter(file -> file.getFileName().toString().startsWith("seal-"))
-        .findAny()
-        .orElseThrow();
+        .toList();
   }
 }

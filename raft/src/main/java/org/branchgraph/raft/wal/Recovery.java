@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.branchgraph.raft.DamagedLogException;
 import org.branchgraph.raft.wal.WriteBatch.Header;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the segments in order, and tells a torn tail from corruption. */
 final class Recovery {
+  private record Batch(Segment segment, int offset, ByteBuffer bytes) {}
+
   private final Wal.Reader reader;
   private long lastSequence;
+  private @Nullable Batch last;
 
   Recovery(Wal.Reader reader) {
     this.reader = reader;
@@ -19,8 +23,6 @@ final class Recovery {
   }
 
   void replay(int number, Segment segment) throws IOException {
-    // What a killed process left in the page cache is about to be relied on.
-    segment.file().force(false);
     ByteBuffer bytes = Disk.read(segment.file(), 0, Integer.MAX_VALUE);
     int offset = Segment.HEADER_BYTES;
     while (Header.isAt(bytes, offset, segment.salt())) {
@@ -34,6 +36,9 @@ final class Recovery {
         throw new DamagedLogException("writes are missing before " + segment.path());
       }
       lastSequence = header.sequence();
+      last =
+          new Batch(
+              segment, offset, bytes.slice(offset, WriteBatch.HEADER_BYTES + header.bodyBytes()));
       offset = body + header.bodyBytes();
       replayRecords(number, bytes, body, offset);
     }
@@ -41,6 +46,18 @@ final class Recovery {
       if (Header.isAt(bytes, later, segment.salt())) {
         throw new DamagedLogException(segment.path() + " is corrupt at byte " + offset);
       }
+    }
+  }
+
+  /**
+   * The last batch may have been read from the page cache alone. A sync is not enough: after one
+   * that failed, Linux keeps the pages and calls them clean. No batch follows one that was not
+   * synced, so the others are on the disk.
+   */
+  void rewriteLastBatch() throws IOException {
+    if (last != null) {
+      Disk.write(last.segment().file(), last.offset(), last.bytes());
+      last.segment().file().force(false);
     }
   }
 

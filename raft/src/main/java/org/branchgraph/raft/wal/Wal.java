@@ -32,6 +32,7 @@ public final class Wal implements Closeable {
     void read(long position, ByteBuffer payload) throws IOException;
   }
 
+  private final Path folder;
   private final Segments segments;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -48,6 +49,7 @@ public final class Wal implements Closeable {
   /** Null while it is being written. */
   private @Nullable WriteBatch idle = new WriteBatch();
 
+  private @Nullable Seal seal;
   private long openPosition;
   private long lastSequence;
   private @Nullable IOException failure;
@@ -62,11 +64,13 @@ public final class Wal implements Closeable {
    * @param sparesMax how many released segments to keep for reuse, which saves laying them out
    */
   public Wal(Path folder, int sparesMax) {
+    this.folder = folder;
     segments = new Segments(folder, sparesMax);
   }
 
   /** Reads the log back. Call it once, before anything else. */
   public void recover(Reader reader) throws IOException {
+    Seal.inspect(folder);
     segments.open();
     Recovery recovery = new Recovery(reader);
     int last = 0;
@@ -74,11 +78,17 @@ public final class Wal implements Closeable {
       last = segment.getKey();
       recovery.replay(last, segment.getValue());
     }
+    recovery.rewriteLastBatch();
     segments.prepareSpares();
     lastSequence = recovery.lastSequence();
+    seal = new Seal(folder, lastSequence);
     // A torn batch is left behind rather than overwritten, so no part of it can come back.
     openPosition = position(last + 1, Segment.HEADER_BYTES);
     durableBelow = openPosition;
+  }
+
+  public Seal seal() {
+    return Invariants.present(seal, "a recovered log");
   }
 
   /** Buffers one record made of the parts, and returns its position. Does not wait for the disk. */
@@ -154,6 +164,9 @@ public final class Wal implements Closeable {
   @Override
   public void close() throws IOException {
     segments.close();
+    if (seal != null) {
+      seal.close();
+    }
   }
 
   public static int segmentOf(long position) {
@@ -228,5 +241,6 @@ public final class Wal implements Closeable {
       Disk.write(segment.file(), (int) start + done, staging.flip());
     }
     segment.file().force(false);
+    seal().advance(lastSequence);
   }
 }

@@ -49,6 +49,25 @@ class WalTest {
   }
 
   @Test
+  void theLastBatchIsWrittenAgainSinceItsSyncMayHaveFailed() throws IOException {
+    try (Wal wal = open()) {
+      write(wal, 1, 100);
+      write(wal, 2, 10_000);
+    }
+    byte[] cached = Files.readAllBytes(segment(1));
+    try (Wal wal = new Wal(folder)) {
+      // Recovery has seen the batch, and then the kernel drops a page that never reached the disk.
+      wal.recover(
+          (position, payload) -> {
+            if (payload.getInt() == 2) {
+              flip(position + 5000);
+            }
+          });
+    }
+    assertThat(segment(1)).hasBinaryContent(cached);
+  }
+
+  @Test
   void anyFlippedByteBeforeTheLastWriteIsCorruption() throws IOException {
     long last;
     try (Wal wal = open()) {
