@@ -37,7 +37,10 @@ class _Owner(Protocol):
 
 
 class Branch:
-    """A branch of the graph. May be shared between threads."""
+    """A branch of the graph. May be shared between threads.
+
+    Once the branch is deleted, calls raise NotFound, whatever has taken its name.
+    """
 
     def __init__(self, database: _Owner, info: pb.BranchInfo, route: Route) -> None:
         self.name: str = info.name
@@ -46,6 +49,7 @@ class Branch:
         self.forked_at: int | None = info.forked_at or None
         """The parent's stamp that this branch began with."""
         self.mirror: bool = info.mirror
+        self._ref = info.ref or info.name
         self._database = database
         self._route = route
         self._nodes = route.nodes
@@ -110,25 +114,24 @@ class Branch:
         """Makes all the forks at one stamp, or none."""
         request = pb.ForkRequest(
             parent=self._route.branch,
+            parent_generation=self._route.generation,
             names=_values.texts("the names", names),
             at=self._stamp(at),
             ttl_millis=_values.ttl_millis(ttl),
             request_id=secrets.randbits(64),
         )
-        if not request.names:
-            return []
         forks = self._nodes.call("Branches/Fork", request, pb.BranchList)
         return [self._database._branch(info) for info in forks.branches]
 
     def set_ttl(self, ttl: float | timedelta | None) -> None:
         """Has the branch deleted this many seconds from now, or never."""
-        request = pb.AlterBranchRequest(name=self.name, ttl_millis=_values.ttl_millis(ttl))
+        request = pb.AlterBranchRequest(name=self._ref, ttl_millis=_values.ttl_millis(ttl))
         self._nodes.call("Branches/AlterBranch", request, pb.BranchInfo)
 
     def protect(self, writers: Iterable[str]) -> None:
         """Lets only these users write the branch. An empty list lifts the protection."""
         users = pb.AlterBranchRequest.Writers(users=_values.texts("the writers", writers))
-        request = pb.AlterBranchRequest(name=self.name, writers=users)
+        request = pb.AlterBranchRequest(name=self._ref, writers=users)
         self._nodes.call("Branches/AlterBranch", request, pb.BranchInfo)
 
     def tag(self, name: str, at: When | None = None) -> int:
@@ -142,7 +145,7 @@ class Branch:
 
     def tags(self) -> dict[str, int]:
         """The stamps of this branch's tags, by name."""
-        listing = self._nodes.call("Branches/ListTags", pb.BranchName(name=self.name), pb.TagList)
+        listing = self._nodes.call("Branches/ListTags", pb.BranchName(name=self._ref), pb.TagList)
         return {tag.name: tag.stamp for tag in listing.tags}
 
     def stamp_of(self, when: When) -> int:
@@ -151,7 +154,7 @@ class Branch:
             when = when.astimezone(timezone.utc).isoformat()
         if not isinstance(when, str):
             return _values.whole("the stamp", when, 1)
-        request = pb.FindStampRequest(branch=self.name, when=text("a tag or time", when))
+        request = pb.FindStampRequest(branch=self._ref, when=text("a tag or time", when))
         return self._nodes.call("Branches/FindStamp", request, pb.Tag).stamp
 
     def digest(self, at: When | None = None) -> Digest:
@@ -179,28 +182,29 @@ class Branch:
         `from_fork_point` is for a merge that was refused because its base is no longer stored.
         """
         into = self._other(target)
-        result = _compare.merge(self._nodes, self.name, into.name, prefer, dry_run, from_fork_point)
+        result = _compare.merge(self._nodes, self._ref, into._ref, prefer, dry_run, from_fork_point)
         into._route.committed(result.stamp or 0)
         return result
 
     def history(self, id: str) -> Iterator[Revision]:
         """The stored changes to an entity's type, props and content, newest first."""
-        return _compare.history(self._nodes, self.name, text("an id", id))
+        return _compare.history(self._nodes, self._ref, text("an id", id))
 
     def _begin(self, isolation: Isolation) -> Begin:
         if isolation not in ("strong", "weak"):
             raise _values.refusal("the isolation", isolation, "'strong' or 'weak'")
-        return Begin(branch=self._route.branch, strong=isolation == "strong")
+        route = self._route
+        return Begin(branch=route.branch, generation=route.generation, strong=isolation == "strong")
 
     def _stamp(self, when: When | None) -> int:
         return 0 if when is None else self.stamp_of(when)
 
     def _snapshot(self, at: When | None) -> Snapshot:
-        return _compare.snapshot(self._nodes, self.name, self._stamp(at))
+        return _compare.snapshot(self._nodes, self._ref, self._stamp(at))
 
     def _tag(self, name: str) -> pb.Tag:
         return pb.Tag(
-            branch=self.name, name=text("a tag's name", name), request_id=secrets.randbits(64)
+            branch=self._ref, name=text("a tag's name", name), request_id=secrets.randbits(64)
         )
 
     def _other(self, branch: "Branch | str") -> "Branch":

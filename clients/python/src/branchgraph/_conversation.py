@@ -3,7 +3,7 @@
 import threading
 from functools import partial
 
-from branchgraph._errors import Error, NodeLost, OutcomeUnknown, Unavailable, from_problem
+from branchgraph._errors import Error, NodeLost, NotFound, OutcomeUnknown, Unavailable, from_problem
 from branchgraph._nodes import Attempts, Node, Nodes
 from branchgraph._session import Session
 from branchgraph.v1.transactions_pb2 import Begin, Committed, Edit, Reply, Request, Resolve
@@ -17,9 +17,10 @@ _REFUSALS_MAX = 3
 class Route:
     """What a client remembers about one branch, whichever Branch object it is used through."""
 
-    def __init__(self, nodes: Nodes, branch: int, hint: str) -> None:
+    def __init__(self, nodes: Nodes, branch: int, generation: int, hint: str) -> None:
         self.nodes = nodes
         self.branch = branch
+        self.generation = generation
         self.hint = hint
         self.own_last = 0
         self._lock = threading.Lock()
@@ -157,7 +158,10 @@ class Conversation:
         return Reply(committed=Committed(stamp=stamp))
 
     def _question(self, commit: Request) -> Resolve:
-        return Resolve(branch=self._route.branch, id=commit.commit.id, anchor=self._anchor)
+        branch, generation = self._route.branch, self._route.generation
+        return Resolve(
+            branch=branch, generation=generation, id=commit.commit.id, anchor=self._anchor
+        )
 
     def _interrupted(self) -> Error:
         """What later calls raise once one was interrupted, as by Ctrl-C."""
@@ -184,6 +188,7 @@ class Conversation:
 
 def _resolve(route: Route, question: Resolve, attempts: Attempts | None = None) -> int | None:
     """The commit's stamp, or None if it never will commit."""
+    committing = attempts is not None
     attempts = attempts or Attempts(route.nodes)
     try:
         while True:
@@ -197,6 +202,9 @@ def _resolve(route: Route, question: Resolve, attempts: Attempts | None = None) 
                 route.committed(stamp)
                 return stamp or None
     except Error as cause:
+        # From a commit, NotFound would say that nothing was committed.
+        if isinstance(cause, NotFound) and not committing:
+            raise
         raise OutcomeUnknown(
             f"the commit's outcome is unknown; call resolve() to ask again. Cause: {cause}",
             partial(_resolve, route, question),

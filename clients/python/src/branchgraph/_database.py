@@ -40,7 +40,7 @@ class Database:
 
     def __init__(self, config: _config.Config) -> None:
         self._nodes = Nodes(config)
-        self._routes: dict[int, Route] = {}
+        self._routes: dict[tuple[int, int], Route] = {}
         # Also runs at exit, before the interpreter stops gRPC's threads in mid-call.
         self._finalizer = weakref.finalize(self, self._nodes.close)
 
@@ -87,7 +87,7 @@ class Database:
         Without `props`, it reads all. The rows of one branch come from one snapshot.
         """
         given = [branches] if isinstance(branches, str) else branches
-        names = (branch.name if isinstance(branch, Branch) else branch for branch in given)
+        names = (branch._ref if isinstance(branch, Branch) else branch for branch in given)
         return _compare.rows(
             self._nodes,
             _values.texts("the branches", names),
@@ -119,7 +119,8 @@ class Database:
         return self._nodes.call(method, request, reply, timeout)
 
     def _branch(self, info: pb.BranchInfo) -> Branch:
-        route = self._routes.setdefault(info.id, Route(self._nodes, info.id, info.best_node))
+        key = info.id, info.generation
+        route = self._routes.setdefault(key, Route(self._nodes, *key, info.best_node))
         return Branch(self, info, route)
 
 

@@ -21,26 +21,30 @@ class AlterBranchRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "id", "mirror", "name", "parent", "parent_id", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "parent", "parent_id", "ref", "writers"]
     BEST_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FORKED_AT_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     MIRROR_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_ID_FIELD_NUMBER: _ClassVar[int]
+    REF_FIELD_NUMBER: _ClassVar[int]
     WRITERS_FIELD_NUMBER: _ClassVar[int]
     best_node: str
     expires_unix_millis: int
     forked_at: int
+    generation: int
     id: int
     mirror: bool
     name: str
     parent: str
     parent_id: int
+    ref: str
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]
@@ -67,18 +71,20 @@ class FindStampRequest(_message.Message):
     def __init__(self, branch: _Optional[str] = ..., when: _Optional[str] = ...) -> None: ...
 
 class ForkRequest(_message.Message):
-    __slots__ = ["at", "names", "parent", "request_id", "ttl_millis"]
+    __slots__ = ["at", "names", "parent", "parent_generation", "request_id", "ttl_millis"]
     AT_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
+    PARENT_GENERATION_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     at: int
     names: _containers.RepeatedScalarFieldContainer[str]
     parent: int
+    parent_generation: int
     request_id: int
     ttl_millis: int
-    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ...) -> None: ...
+    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., parent_generation: _Optional[int] = ...) -> None: ...
 
 class ListBranchesRequest(_message.Message):
     __slots__ = ["cursor"]

@@ -7,11 +7,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "first_try", "own_last", "retries", "steady", "stretches", "strong"]
+    __slots__ = ["after", "at", "branch", "first_try", "generation", "own_last", "retries", "steady", "stretches", "strong"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     FIRST_TRY_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
     STEADY_FIELD_NUMBER: _ClassVar[int]
@@ -21,12 +22,13 @@ class Begin(_message.Message):
     at: int
     branch: int
     first_try: bool
+    generation: int
     own_last: int
     retries: int
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., first_try: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., first_try: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id"]
@@ -227,14 +229,16 @@ class Requests(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class Resolve(_message.Message):
-    __slots__ = ["anchor", "branch", "id"]
+    __slots__ = ["anchor", "branch", "generation", "id"]
     ANCHOR_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     anchor: str
     branch: int
+    generation: int
     id: CommitId
-    def __init__(self, branch: _Optional[int] = ..., id: _Optional[_Union[CommitId, _Mapping]] = ..., anchor: _Optional[str] = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., id: _Optional[_Union[CommitId, _Mapping]] = ..., anchor: _Optional[str] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Rollback(_message.Message):
     __slots__ = []

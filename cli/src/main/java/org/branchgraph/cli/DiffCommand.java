@@ -117,7 +117,7 @@ final class DiffCommand extends BulkCommand {
     String[] parts = side.split("@", 2);
     Branch branch = db.branch(parts[0]);
     long stamp = parts.length == 1 ? 0 : branch.stampOf(parts[1]);
-    return db.inspector().snapshots(List.of(branch.name()), stamp).getFirst();
+    return db.inspector().snapshots(List.of(branch.ref()), stamp).getFirst();
   }
 
   /** Counts everything, and keeps the first by name. */

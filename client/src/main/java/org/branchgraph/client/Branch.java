@@ -30,7 +30,10 @@ import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Inspector;
 import org.jspecify.annotations.Nullable;
 
-/** A branch of the graph. May be shared between threads. */
+/**
+ * A branch of the graph. May be shared between threads. Once the branch is deleted, calls throw
+ * {@link NotFoundException}, whatever has taken its name.
+ */
 public final class Branch {
   private final Database database;
   private final BranchInfo info;
@@ -46,7 +49,12 @@ public final class Branch {
     return info.getName();
   }
 
-  /** Names the branch on the wire. A later branch of the same name has another id. */
+  /** Stands for this branch and no other, wherever a call takes the name of an existing branch. */
+  public String ref() {
+    return info.getRef().isEmpty() ? name() : info.getRef();
+  }
+
+  /** Names the branch on the wire, together with its generation. */
   public int id() {
     return info.getId();
   }
@@ -130,7 +138,7 @@ public final class Branch {
    * @param timeToLive after which the forks are deleted, or zero for never
    */
   public List<Branch> forkMany(List<String> names, long at, Duration timeToLive) {
-    var request = ForkRequest.newBuilder().setParent(id()).setAt(at);
+    var request = ForkRequest.newBuilder().setParent(id()).setParentGeneration(info.getGeneration()).setAt(at);
     names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
     request.setTtlMillis(millis(timeToLive)).setRequestId(Database.newRequestId());
     return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()
@@ -164,7 +172,7 @@ public final class Branch {
 
   /** The stamps of this branch's tags, by name. */
   public Map<String, Long> tags() {
-    var branch = BranchName.newBuilder().setName(name()).build();
+    var branch = BranchName.newBuilder().setName(ref()).build();
     Map<String, Long> tags = new LinkedHashMap<>();
     for (Tag tag : database.call(BranchesGrpc.getListTagsMethod(), branch).getTagsList()) {
       tags.put(tag.getName(), tag.getStamp());
@@ -174,7 +182,7 @@ public final class Branch {
 
   /** The stamp for a tag's name, an ISO 8601 time with a zone, or a stamp in digits. */
   public long stampOf(String when) {
-    var request = FindStampRequest.newBuilder().setBranch(name());
+    var request = FindStampRequest.newBuilder().setBranch(ref());
     request.setWhen(Values.text("a tag or time", when));
     return database.call(BranchesGrpc.getFindStampMethod(), request.build()).getStamp();
   }
@@ -190,7 +198,7 @@ public final class Branch {
 
   /** A hash of the visible state, equal for equal graphs on any cluster. */
   public Inspector.Digest digest() {
-    return database.inspector().digests(List.of(name()), 0).values().iterator().next();
+    return database.inspector().digests(List.of(ref()), 0).values().iterator().next();
   }
 
   /** Hands over what differs, with this branch as "before" and the other as "after". */
@@ -203,7 +211,7 @@ public final class Branch {
    * side is preferred, nothing changes: the result lists them, and its stamp is 0.
    */
   public MergeResult mergeInto(Branch target, MergeRequest.Side prefer) {
-    var request = MergeRequest.newBuilder().setSource(name()).setTarget(target.name());
+    var request = MergeRequest.newBuilder().setSource(ref()).setTarget(target.ref());
     request.setPrefer(prefer).setRequestId(Database.newRequestId());
     MergeResult result = database.merge(request.build(), progress -> {});
     target.route.committed(result.getStamp());
@@ -212,7 +220,7 @@ public final class Branch {
 
   /** The stored changes to an entity's type, props and content, newest first. */
   public Stream<Revision> history(String id) {
-    var request = HistoryRequest.newBuilder().setBranch(name()).setId(Edits.id(id));
+    var request = HistoryRequest.newBuilder().setBranch(ref()).setId(Edits.id(id));
     return Page.lazily(() -> revisions(request));
   }
 
@@ -222,7 +230,7 @@ public final class Branch {
   }
 
   private Snapshot latest() {
-    var request = SnapshotsRequest.newBuilder().addBranches(name()).build();
+    var request = SnapshotsRequest.newBuilder().addBranches(ref()).build();
     return database.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshots(0).getSnapshot();
   }
 
@@ -244,12 +252,12 @@ public final class Branch {
   }
 
   private void alter(AlterBranchRequest.Builder change) {
-    database.call(BranchesGrpc.getAlterBranchMethod(), change.setName(name()).build());
+    database.call(BranchesGrpc.getAlterBranchMethod(), change.setName(ref()).build());
   }
 
   private Tag.Builder tagNamed(String name) {
     return Tag.newBuilder()
-        .setBranch(name())
+        .setBranch(ref())
         .setName(Values.text("a tag's name", name))
         .setRequestId(Database.newRequestId());
   }

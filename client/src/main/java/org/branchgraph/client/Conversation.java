@@ -43,7 +43,7 @@ final class Conversation {
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
     this.database = database;
     this.route = route;
-    this.begin = begin.setBranch(route.branch);
+    this.begin = begin.setBranch(route.branch.id()).setGeneration(route.branch.generation());
     this.rerunnable = rerunnable;
   }
 
@@ -296,7 +296,8 @@ final class Conversation {
       private void settle(BranchgraphException error, boolean mayHaveRun) {
         String owner = anchor;
         if (mayHaveRun && request.hasCommit() && owner != null) {
-          var question = Resolve.newBuilder().setBranch(route.branch).setAnchor(owner);
+          var question = Resolve.newBuilder().setAnchor(owner);
+          question.setBranch(route.branch.id()).setGeneration(route.branch.generation());
           resolve(node, question.setId(request.getCommit().getId()).build(), error);
         } else if (error instanceof OutcomeUnknownException) {
           // Whatever the node was unsure of, none of the user's edits were at stake.

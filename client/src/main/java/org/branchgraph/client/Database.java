@@ -53,7 +53,7 @@ public final class Database implements AutoCloseable {
   private final List<Loop> loops;
   private final AtomicInteger connections = new AtomicInteger();
   private final List<Nodes> pools;
-  private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+  private final Map<BranchKey, Route> routes = new ConcurrentHashMap<>();
   private final LinkCache links = new LinkCache();
   private final long clientId = RANDOM.nextLong();
   private final AtomicLong sequence = new AtomicLong();
@@ -102,7 +102,8 @@ public final class Database implements AutoCloseable {
 
   /** The branch that a reply describes, without a call. */
   public Branch branch(BranchInfo info) {
-    Route route = routes.computeIfAbsent(info.getId(), id -> new Route(id, info.getBestNode()));
+    var key = new BranchKey(info.getId(), info.getGeneration());
+    Route route = routes.computeIfAbsent(key, same -> new Route(key, info.getBestNode()));
     return new Branch(this, info, route);
   }
 
@@ -131,7 +132,7 @@ public final class Database implements AutoCloseable {
   /**
    * Reads the same entities in many branches. The rows of one branch come from one snapshot.
    *
-   * @param branches names or globs
+   * @param branches names, globs or {@linkplain Branch#ref refs}
    * @param props the props to read, or none for all
    */
   public List<Row> table(List<String> branches, List<String> ids, List<String> props) {

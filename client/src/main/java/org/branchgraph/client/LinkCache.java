@@ -23,7 +23,7 @@ final class LinkCache {
   /** Another read's node may have failed, which must not hold this one up for long. */
   private static final long PATIENCE_MILLIS = 1000;
 
-  record Key(int branch, String id) {}
+  record Key(BranchKey branch, String id) {}
 
   record Held(LinksVersion version, LinkList links) {
     boolean isAsAt(LinksVersion other) {

@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class LinkedReads {
   private final Function<Request.Builder, CompletableFuture<Answer>> ask;
   private final LinkCache cache;
-  private final int branch;
+  private final BranchKey branch;
   private final boolean content;
 
   LinkedReads(
       Function<Request.Builder, CompletableFuture<Answer>> ask,
       LinkCache cache,
-      int branch,
+      BranchKey branch,
       boolean content) {
     this.ask = ask;
     this.cache = cache;

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.util.function.UnaryOperator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.branchgraph.api.Problem;
@@ -20,14 +21,28 @@ final class PendingCommit {
     this.question = question;
   }
 
-  /** Gives the stamp, or 0 if it never will commit, or fails with an unknown outcome. */
+  /** Asks again, for the user, who is also told if the branch is gone. */
   CompletableFuture<Long> resolve() {
-    return resolve(database.newAttempts());
+    return resolve(database.newAttempts(), error -> error instanceof NotFoundException ? error : unknown(error));
   }
 
+  /** Gives the stamp, or 0 if it never will commit, or fails with an unknown outcome. */
   CompletableFuture<Long> resolve(Attempts attempts) {
+    return resolve(attempts, this::unknown);
+  }
+
+  private CompletableFuture<Long> resolve(Attempts attempts, UnaryOperator<BranchgraphException> reported) {
+    var asked = new CompletableFuture<Long>();
     var stamp = new CompletableFuture<Long>();
-    ask(attempts, stamp);
+    asked.whenComplete(
+        (found, error) -> {
+          if (error == null) {
+            stamp.complete(found);
+          } else {
+            stamp.completeExceptionally(reported.apply((BranchgraphException) error));
+          }
+        });
+    ask(attempts, asked);
     return stamp;
   }
 
@@ -36,7 +51,7 @@ final class PendingCommit {
     try {
       node = attempts.next(route.nodeFor(question.getAnchor()));
     } catch (BranchgraphException closed) {
-      stamp.completeExceptionally(unknown(closed));
+      stamp.completeExceptionally(closed);
       return;
     }
     var request = Request.newBuilder().setResolve(question);
@@ -65,7 +80,7 @@ final class PendingCommit {
                 if (passing && attempts.failed(node)) {
                   attempts.pause().thenRun(() -> ask(attempts, stamp));
                 } else {
-                  stamp.completeExceptionally(unknown(error));
+                  stamp.completeExceptionally(error);
                 }
               }
             });

@@ -45,7 +45,7 @@ final class Route {
     }
   }
 
-  final int branch;
+  final BranchKey branch;
 
   /** The stamp of the client's newest commit here. */
   private final AtomicLong ownLast = new AtomicLong();
@@ -59,7 +59,7 @@ final class Route {
 
   private volatile int lane;
 
-  Route(int branch, String hint) {
+  Route(BranchKey branch, String hint) {
     this.branch = branch;
     this.hint = hint.intern(); // Thousands of branches name the same few nodes.
   }

@@ -3,6 +3,7 @@ package org.branchgraph.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.grpc.Context;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -75,8 +76,14 @@ final class Session extends ClientCall.Listener<Answers> {
     this.node = node;
     this.loop = loop;
     var method = TransactionsGrpc.getSessionMethod();
-    this.stream =
-        node.newCall(method.toBuilder(method.getRequestMarshaller(), new AnswerDecoder()).build());
+    var decoding = method.toBuilder(method.getRequestMarshaller(), new AnswerDecoder()).build();
+    // A call ends with the context that it is made in, and all callers share this one.
+    Context callers = Context.ROOT.attach();
+    try {
+      this.stream = node.newCall(decoding);
+    } finally {
+      Context.ROOT.detach(callers);
+    }
     onLoop(this::start);
   }
 

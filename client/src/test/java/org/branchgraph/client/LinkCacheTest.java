@@ -79,7 +79,7 @@ class LinkCacheTest {
   void keepsTheLaterOfTwoAnswersAndDropsWhatWasLongestUnused() {
     LinkList list = LinkList.of(links(0, 1000));
     LinkCache cache = new LinkCache(list.bytes() * 5 / 2);
-    List<Key> keys = Stream.of("a", "b", "c").map(id -> new Key(1, id)).toList();
+    List<Key> keys = Stream.of("a", "b", "c").map(id -> new Key(new BranchKey(1, 1), id)).toList();
     cache.keep(keys.get(0), new Held(version(9), list));
     cache.keep(keys.get(0), new Held(version(8), list));
     cache.keep(keys.get(1), new Held(version(8), list));

@@ -10,7 +10,7 @@ import org.branchgraph.api.Stretch;
 import org.junit.jupiter.api.Test;
 
 class RouteTest {
-  private final Route route = new Route(1, "home");
+  private final Route route = new Route(new BranchKey(1, 1), "home");
 
   @Test
   void sendsEachEntityToTheNodeOfItsStretch() {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.branch;
 
+import org.branchgraph.core.catalog.BranchRef;
 import java.util.List;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
@@ -58,7 +59,9 @@ public final class BranchApi {
   }
 
   private BranchInfo get(Caller caller, BranchName request, Deadline deadline) {
-    Names.check("branch", request.getName());
+    if (BranchRef.parse(request.getName()) == null) {
+      Names.check("branch", request.getName());
+    }
     return describe(gateway.views().branch(request.getName(), deadline).getId());
   }
 
@@ -91,6 +94,8 @@ public final class BranchApi {
     long expiry = branch.getExpiresAt();
     return BranchInfo.newBuilder()
         .setId(id)
+        .setGeneration(BranchRef.of(branch).generation())
+        .setRef(BranchRef.of(branch).text())
         .setName(branch.getName())
         .setParent(parent == null ? "" : parent.getName())
         .setParentId(branch.getParent())

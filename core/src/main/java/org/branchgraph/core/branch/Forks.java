@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import org.branchgraph.core.catalog.BranchRef;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +26,7 @@ record Forks(Gateway gateway) {
   /** Returns their ids. */
   List<Integer> fork(ForkRequest request, Deadline deadline) {
     check(request);
-    Branch parent = gateway.views().branch(request.getParent(), deadline);
+    Branch parent = gateway.views().branch(new BranchRef(request.getParent(), request.getParentGeneration()), deadline);
     Layer point = closedAt(parent, request.getAt(), deadline);
     Branch fork =
         Branch.newBuilder()

@@ -24,6 +24,11 @@ public final class Layers {
   /** A chain leaves its parent's shard once that has this many branches more than another. */
   private static final int CHAIN_SURPLUS_MAX = 256;
 
+  /** A prime, so that the ids of one era share no bits. */
+  private static final int ERAS = 1021;
+
+  private static final int DRAWS_IN_ERA = 8;
+
   private record Room(Shard shard, int fromId, int toId, int branches) {
     static Room of(CatalogView view, Shard shard) {
       int fromId = Keys.layerAt(shard.getFrom() - 1) + 1;
@@ -59,14 +64,23 @@ public final class Layers {
     // Guarded, since a shard that has been closed may be dropped.
     rooms.stream().limit(count).forEach(room -> update.shard(room.shard().getId()));
     Set<Integer> ids = new LinkedHashSet<>();
+    int misses = 0;
     while (ids.size() < count) {
       Room room = rooms.get(ids.size() % rooms.size());
-      int id = random.nextInt(room.fromId(), room.toId());
-      if (update.branch(id) == null) {
-        ids.add(id);
-      }
+      int id = draw(view, random, room, misses < DRAWS_IN_ERA);
+      misses = update.branch(id) == null && ids.add(id) ? 0 : misses + 1;
     }
     return List.copyOf(ids);
+  }
+
+  /**
+   * An id is freed only after the horizon has risen by a retention, and so in a later era. While
+   * each era keeps to ids of its own, a caller that gives no generation meets no other branch.
+   */
+  private static int draw(CatalogView view, RandomGenerator random, Room room, boolean inEra) {
+    int any = random.nextInt(room.fromId(), room.toId());
+    int ofEra = any - Math.floorMod(any - view.horizon() / view.retention(), ERAS);
+    return inEra && ofEra >= room.fromId() ? ofEra : any;
   }
 
   private static List<Room> emptiestOfSome(CatalogView view, RandomGenerator random, int count) {

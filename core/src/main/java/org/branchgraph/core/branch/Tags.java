@@ -87,7 +87,7 @@ record Tags(Gateway gateway) {
     for (Map.Entry<String, Pin> pin :
         gateway.catalog().view().rows(Table.PINS, prefix).entrySet()) {
       tags.addTagsBuilder()
-          .setBranch(branchName)
+          .setBranch(branch.getName())
           .setName(pin.getKey().substring(prefix.length()))
           .setStamp(pin.getValue().getStamp());
     }

@@ -50,6 +50,8 @@ public interface Catalog {
     <R extends MessageLite> void put(Table<R> table, String key, R row);
 
     default void put(Branch.Builder branch) {
+      Branch before = branch(branch.getId());
+      branch.setCreatedIn(before == null ? version() : before.getCreatedIn());
       put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
     }
 

@@ -20,8 +20,13 @@ public interface CatalogView {
   /** The branch with this id, deleted or not. */
   @Nullable Branch branch(int id);
 
-  /** The live branch with this name. */
+  /** The live branch with this name, or with this {@link BranchRef#text}. */
   default @Nullable Branch branchNamed(String name) {
+    BranchRef ref = BranchRef.parse(name);
+    if (ref != null) {
+      Branch branch = ref.in(this);
+      return branch == null || branch.getDeletedAt() != 0 ? null : branch;
+    }
     UInt32Value id = get(Table.NAMES, name);
     return id == null ? null : branch(id.getValue());
   }

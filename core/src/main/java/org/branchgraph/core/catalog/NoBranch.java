@@ -9,10 +9,10 @@ public final class NoBranch {
   private NoBranch() {}
 
   public static Failure named(String name) {
-    return NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
+    return BranchRef.parse(name) != null ? anyMore() : NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
   }
 
-  /** For an id, which a caller can only have had from a branch that existed. */
+  /** For an id or a ref, which a caller can only have had from a branch that existed. */
   public static Failure anyMore() {
     return NOT_FOUND.because("the branch has been deleted");
   }

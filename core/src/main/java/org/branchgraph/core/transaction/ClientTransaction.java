@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
@@ -94,7 +95,7 @@ final class ClientTransaction {
     if (request.getEditsCount() == 0 && !(request.hasCommit() && edits > 0)) {
       return;
     }
-    caller.requireWriterOf(gateway.views().branch(open.branch().getId(), open.deadline()));
+    caller.requireWriterOf(gateway.views().branch(BranchRef.of(open.branch()), open.deadline()));
     long added = 0;
     for (Edit edit : request.getEditsList()) {
       Limits.check(edit);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.NoBranch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -146,12 +148,12 @@ public final class Session {
     gateway.admission.requireRoom();
     Limits.checkId(resolve.getAnchor());
     gateway.views().requirePast(resolve.getId().getSent());
-    int layer = resolve.getBranch();
-    if (gateway.catalog().view().branch(layer) == null
-        && gateway.catalog().refresh(deadline).branch(layer) == null) {
-      throw EXPIRED.because("the commit's branch has been deleted, and its records are gone");
+    // A deleted branch still answers while it has its records, since forks may hold the commit.
+    BranchRef ref = new BranchRef(resolve.getBranch(), resolve.getGeneration());
+    if (ref.in(gateway.catalog().view()) == null && ref.in(gateway.catalog().refresh(deadline)) == null) {
+      throw NoBranch.anyMore();
     }
-    long anchor = Keys.position(layer, Keys.header(resolve.getAnchor()));
+    long anchor = Keys.position(ref.id(), Keys.header(resolve.getAnchor()));
     long stamp =
         gateway.outcomes.resolve(Attempt.withoutUnknownFields(resolve.getId()), anchor, deadline);
     return Committed.newBuilder().setStamp(stamp).build();

@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
+import org.branchgraph.core.catalog.BranchRef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,7 @@ public final class Transactions {
   }
 
   Transaction begin(Begin begin, Transaction.Kind kind, Deadline deadline) {
-    Branch branch = gateway.views().branch(begin.getBranch(), deadline);
+    Branch branch = gateway.views().branch(new BranchRef(begin.getBranch(), begin.getGeneration()), deadline);
     Transaction transaction = new Transaction(gateway, branch, begin, kind, deadline);
     open.add(transaction);
     return transaction;

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import org.branchgraph.core.catalog.BranchRef;
 import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
@@ -38,11 +39,16 @@ public final class Views {
     barriers = new Barriers(router, catalog, clock);
   }
 
-  /** The live branch with this id. Asks the catalog only if this node's copy has none. */
+  /** The live branch that has this id now. */
   public Branch branch(int id, Deadline deadline) {
-    Branch branch = catalog.view().branch(id);
+    return branch(new BranchRef(id, 0), deadline);
+  }
+
+  /** The branch, if it lives. Asks the catalog only if this node's copy says that it does not. */
+  public Branch branch(BranchRef ref, Deadline deadline) {
+    Branch branch = ref.in(catalog.view());
     if (branch == null || branch.getDeletedAt() != 0) {
-      branch = catalog.refresh(deadline).branch(id);
+      branch = ref.in(catalog.refresh(deadline));
     }
     if (branch == null || branch.getDeletedAt() != 0) {
       String name = branch == null ? "the branch" : "branch '" + branch.getName() + "'";
@@ -72,7 +78,7 @@ public final class Views {
   public View latest(Branch branch, Deadline deadline) {
     if (branch.getMirror()) {
       catalog.refresh(deadline);
-      return published(branch(branch.getId(), deadline));
+      return published(branch(BranchRef.of(branch), deadline));
     }
     clock.requireAgreed();
     return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
@@ -101,7 +107,7 @@ public final class Views {
       if (!isPublished(branch, stamp)) {
         catalog.refresh(deadline);
       }
-      return View.of(catalog.view(), branch(branch.getId(), deadline), stamp);
+      return View.of(catalog.view(), branch(BranchRef.of(branch), deadline), stamp);
     }
     requirePast(stamp);
     boolean pinned =
