@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from datetime import datetime, timezone
 
 import pytest
@@ -118,3 +119,35 @@ def test_a_scenario_of_many_pages_is_compared_and_merged_whole(branch: Branch) -
     assert (result.entities, result.links) == (len(ids), len(ids))
     digest = branch.digest()
     assert (digest.digest, digest.entities) == (wet.digest().digest, len(ids) + 3)
+
+
+def test_every_call_through_a_deleted_branchs_handle_fails(db: Database, branch: Branch) -> None:
+    other = branch.fork(branch.name + "-other")
+    db.delete_branch(branch.name)
+    successor = other.fork(branch.name)
+    stamp = successor.tag("v1")
+    calls: list[Callable[[], object]] = [
+        lambda: set_flow(branch, 9),
+        lambda: branch.transaction("weak").get("a"),
+        lambda: branch.transaction(at=stamp).get("a"),
+        lambda: branch.fork("never"),
+        lambda: branch.fork_many([]),
+        lambda: branch.set_ttl(0.001),
+        lambda: branch.protect(["nobody"]),
+        lambda: branch.tag("v2"),
+        lambda: branch.delete_tag("v1"),
+        branch.tags,
+        lambda: branch.stamp_of("v1"),
+        branch.digest,
+        lambda: branch.diff(other),
+        lambda: other.diff(branch),
+        lambda: branch.merge_into(other),
+        lambda: other.merge_into(branch),
+        lambda: list(branch.history("a")),
+        lambda: db.rows([branch], ["a"]),
+    ]
+    for call in calls:
+        with pytest.raises(branchgraph.NotFound):
+            call()
+    assert (props(successor), successor.tags()) == ({"flow": 1}, {"v1": stamp})
+    assert successor.fork_many([]) == []

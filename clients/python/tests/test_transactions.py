@@ -153,3 +153,20 @@ def test_a_script_that_closes_nothing_exits_quietly(cluster: Cluster) -> None:
         timeout=60,
     )
     assert (done.returncode, done.stdout, done.stderr) == (0, b"root\n", b"")
+
+
+def test_an_iterator_sees_exactly_the_edits_made_before_its_call(branch: Branch) -> None:
+    ids = [f"g{i}" for i in range(9000)]
+    with branch.transaction() as tx:
+        for id in ids:
+            tx.create(id, "Gauge", {"n": 1})
+            tx.link("b", "has", id, key="k")
+        gauges, links = tx.scan("Gauge"), tx.links_from("b")
+        first = next(links)
+        for id in ids:
+            tx.set(id, {"n": 2})
+            tx.unlink("b", "has", id, "k")
+            tx.link("b", "had", id)
+        assert [link.type for link in tx.links_from("b")] == ["had"] * len(ids)
+        assert sorted(link.target for link in (first, *links)) == sorted(ids)
+        assert [gauge.props for gauge in gauges] == [{"n": 1}] * len(ids)

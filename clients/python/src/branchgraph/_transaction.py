@@ -23,8 +23,9 @@ class Transaction:
     """Reads from one snapshot, and edits that commit together or not at all.
 
     The first read fixes the snapshot. Edits are buffered and travel with the next read or the
-    commit, so an edit's error may come from either. Reads see the transaction's own edits. As a
-    context manager, it commits on a clean exit and rolls back on an exception.
+    commit, so an edit's error may come from either. A read, also an iterator that is consumed
+    later, sees exactly the edits made before it was called. As a context manager, it commits on a
+    clean exit and rolls back on an exception.
     """
 
     def __init__(self, conversation: Conversation, owner: object) -> None:
@@ -71,9 +72,10 @@ class Transaction:
         """The entities in the order asked."""
         wanted = _values.texts("the ids", ids)
         entities: list[Entity | None] = []
+        seen = self._edit_count
         while len(entities) < len(wanted):
             batch = wanted[len(entities) : len(entities) + _IDS_PER_REQUEST]
-            reply = self._ask(Request(get=Get(ids=batch, content=bool(content))))
+            reply = self._ask(Request(get=Get(ids=batch, content=bool(content)), edits_seen=seen))
             entities += (
                 _values.decode_entity(found.entity, content) if found.HasField("entity") else None
                 for found in reply.entities.found
@@ -82,11 +84,11 @@ class Transaction:
 
     def links_from(self, id: str, type: str | None = None) -> Iterator[Link]:
         """Outgoing links, fetched page by page as the iterator advances."""
-        return self._links(_listing(id, type, incoming=False))
+        return self._links(_listing(id, type, self._edit_count, incoming=False))
 
     def links_to(self, id: str, type: str | None = None) -> Iterator[Link]:
         """Incoming links, fetched page by page as the iterator advances."""
-        return self._links(_listing(id, type, incoming=True))
+        return self._links(_listing(id, type, self._edit_count, incoming=True))
 
     def traverse(
         self,
@@ -99,7 +101,7 @@ class Transaction:
         """The ids reached, breadth first, each once, without the start."""
         if direction not in ("out", "in"):
             raise _values.refusal("direction", direction, "'out' or 'in'")
-        request = Request()
+        request = Request(edits_seen=self._edit_count)
         walk = request.traverse
         walk.start, walk.incoming = text("an id", start), direction == "in"
         if type is not None:
@@ -118,7 +120,7 @@ class Transaction:
 
     def scan(self, type: str | None = None) -> Iterator[Entity]:
         """Every entity of a type, or of all types, in no useful order and without content."""
-        request = Request()
+        request = Request(edits_seen=self._edit_count)
         request.scan.SetInParent()
         if type is not None:
             request.scan.type = text("a type", type)
@@ -262,8 +264,8 @@ def _over() -> InvalidArgument:
     )
 
 
-def _listing(id: str, type: str | None, incoming: bool) -> Request:
-    request = Request()
+def _listing(id: str, type: str | None, edits_seen: int, incoming: bool) -> Request:
+    request = Request(edits_seen=edits_seen)
     request.links.id, request.links.incoming = text("an id", id), incoming
     if type is not None:
         request.links.type = text("a link's type", type)

@@ -193,10 +193,11 @@ class Reply(_message.Message):
     def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["begin", "commit", "edits", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]
+    __slots__ = ["begin", "commit", "edits", "edits_seen", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     EDITS_FIELD_NUMBER: _ClassVar[int]
+    EDITS_SEEN_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
@@ -210,6 +211,7 @@ class Request(_message.Message):
     begin: Begin
     commit: Commit
     edits: _containers.RepeatedCompositeFieldContainer[Edit]
+    edits_seen: int
     get: Get
     id: int
     last: bool
@@ -220,7 +222,7 @@ class Request(_message.Message):
     timeout_millis: int
     transaction: int
     traverse: Traverse
-    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ...) -> None: ...
 
 class Requests(_message.Message):
     __slots__ = ["requests"]

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Revision;
@@ -29,6 +30,7 @@ import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.ExpiredException;
 import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Row;
@@ -206,6 +208,108 @@ class JavaClientTest {
     Transaction tx = branch.transaction(WEAK);
     tx.add("a", Map.of("flow", 1));
     return tx.commitAsync();
+  }
+
+  @Test
+  void aReadOfManyPagesSeesExactlyTheEditsMadeBeforeIt() {
+    List<String> ids = IntStream.range(0, 9000).mapToObj(i -> "g" + i).toList();
+    write(
+        branch,
+        tx ->
+            ids.forEach(
+                id -> {
+                  tx.create(id, "Gauge", Map.of("n", 0));
+                  tx.link("b", "has", id, "k", Map.of());
+                  tx.link(id, "in", "a", "k", Map.of());
+                }));
+    for (Isolation isolation : Isolation.values()) {
+      Branch fork = branch.fork(branch.name() + isolation);
+      fork.read("b", false); // The client now keeps its links.
+      Transaction tx = fork.transaction(isolation);
+      var kept = tx.getLinkedAsync(List.of("b", "b"), false);
+      ids.forEach(id -> tx.set(id, Map.of("n", 1)));
+      var entities = tx.getManyAsync(ids, false);
+      var linked = tx.getLinkedAsync(List.of("b", "b"), false);
+      List<CompletableFuture<? extends List<?>>> lists =
+          List.of(
+              tx.linksFromAsync("b", null),
+              tx.linksToAsync("a", "in"),
+              tx.traverseAsync(Traversal.out("b").type("has")));
+      tx.linksFromAsync("b", null).cancel(true);
+      Stream<Entity> scanned = tx.scan("Gauge");
+      List<Stream<?>> streams =
+          List.of(
+              tx.linksFrom("b"),
+              tx.linksTo("a", "in"),
+              tx.traverse(Traversal.out("b").type("has")));
+      for (String id : ids) {
+        tx.set(id, Map.of("n", 2));
+        tx.unlink("b", "has", id, "k");
+        tx.unlink(id, "in", "a", "k");
+      }
+      var after = tx.linksFromAsync("b", null);
+      assertThat(scanned.toList())
+          .hasSameSizeAs(ids)
+          .allMatch(each -> Map.of("n", 1L).equals(each.props()));
+      assertThat(streams).allMatch(stream -> stream.toList().size() == ids.size());
+      var last = tx.getManyAsync(ids, false);
+      tx.commitAsync().join();
+
+      assertThat(entities.join())
+          .allMatch(each -> Map.of("n", 1L).equals(each.orElseThrow().props()));
+      assertThat(last.join()).allMatch(each -> Map.of("n", 2L).equals(each.orElseThrow().props()));
+      assertThat(lists).allMatch(list -> list.join().size() == ids.size());
+      assertThat(
+              Stream.concat(kept.join().stream(), linked.join().stream())
+                  .map(each -> each.orElseThrow().links().size()))
+          .containsOnly(ids.size());
+      assertThat(after.join()).isEmpty();
+      assertThat(fork.read("b", false).orElseThrow().links()).isEmpty();
+    }
+  }
+
+  @Test
+  void everyCallThroughADeletedBranchsHandleFails() {
+    Branch other = branch.fork(branch.name() + "-other");
+    db.deleteBranch(branch.name());
+    Branch successor = other.fork(branch.name());
+    successor.tag("v1");
+    // What a handle would hold whose branch had the successor's id before it.
+    BranchInfo info = successor.info();
+    Branch sameId =
+        db.branch(
+            info.toBuilder()
+                .setGeneration(1)
+                .setRef(info.getRef().replaceAll("[.].*", ".1"))
+                .build());
+
+    for (Branch stale : List.of(branch, sameId)) {
+      List<Runnable> calls =
+          List.of(
+              () -> write(stale, tx -> tx.set("a", Map.of("flow", 9))),
+              () -> flow(stale),
+              () -> stale.read("a", false),
+              () -> stale.fork("never"),
+              () -> stale.setTimeToLive(Duration.ofMillis(1)),
+              () -> stale.protect(List.of("nobody")),
+              () -> stale.tag("v2"),
+              () -> stale.deleteTag("v1"),
+              stale::tags,
+              () -> stale.stampOf("v1"),
+              stale::latestStamp,
+              stale::digest,
+              () -> stale.diff(other, page -> {}),
+              () -> other.diff(stale, page -> {}),
+              () -> stale.mergeInto(other, MergeRequest.Side.SOURCE),
+              () -> other.mergeInto(stale, MergeRequest.Side.SOURCE),
+              () -> stale.history("a").forEach(revision -> {}),
+              () -> db.table(List.of(stale.ref()), List.of("a"), List.of()));
+      calls.forEach(call -> assertThatThrownBy(call::run).isInstanceOf(NotFoundException.class));
+    }
+    assertThat(flow(successor)).isEqualTo(1);
+    db.deleteBranch(branch.name());
+    db.undeleteBranch(branch.name());
+    assertThat(successor.tags()).containsOnlyKeys("v1");
   }
 
   private static CompletableFuture<Long> increment(Transaction tx) {

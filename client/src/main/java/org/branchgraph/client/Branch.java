@@ -138,7 +138,11 @@ public final class Branch {
    * @param timeToLive after which the forks are deleted, or zero for never
    */
   public List<Branch> forkMany(List<String> names, long at, Duration timeToLive) {
-    var request = ForkRequest.newBuilder().setParent(id()).setParentGeneration(info.getGeneration()).setAt(at);
+    var request =
+        ForkRequest.newBuilder()
+            .setParent(id())
+            .setParentGeneration(info.getGeneration())
+            .setAt(at);
     names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
     request.setTtlMillis(millis(timeToLive)).setRequestId(Database.newRequestId());
     return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()

@@ -32,6 +32,11 @@ final class Edits {
     unsent.add(edit);
   }
 
+  /** How many were ever added. */
+  int count() {
+    return count;
+  }
+
   List<Edit> take() {
     if (unsent.isEmpty()) {
       return List.of();

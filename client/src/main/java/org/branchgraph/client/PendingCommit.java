@@ -1,8 +1,8 @@
 package org.branchgraph.client;
 
-import java.util.function.UnaryOperator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
@@ -23,7 +23,9 @@ final class PendingCommit {
 
   /** Asks again, for the user, who is also told if the branch is gone. */
   CompletableFuture<Long> resolve() {
-    return resolve(database.newAttempts(), error -> error instanceof NotFoundException ? error : unknown(error));
+    return resolve(
+        database.newAttempts(),
+        error -> error instanceof NotFoundException ? error : unknown(error));
   }
 
   /** Gives the stamp, or 0 if it never will commit, or fails with an unknown outcome. */
@@ -31,7 +33,8 @@ final class PendingCommit {
     return resolve(attempts, this::unknown);
   }
 
-  private CompletableFuture<Long> resolve(Attempts attempts, UnaryOperator<BranchgraphException> reported) {
+  private CompletableFuture<Long> resolve(
+      Attempts attempts, UnaryOperator<BranchgraphException> reported) {
     var asked = new CompletableFuture<Long>();
     var stamp = new CompletableFuture<Long>();
     asked.whenComplete(

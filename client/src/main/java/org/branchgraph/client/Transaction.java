@@ -6,8 +6,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Request;
@@ -19,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * Reads from one snapshot, and edits that commit together or not at all.
  *
  * <p>The first read fixes the snapshot. Edits are buffered and travel with the next read or the
- * commit, so an edit's error may come from either. Reads see the transaction's own edits. Pipelined
- * calls run in the order in which they were made. Closing without a commit rolls back.
+ * commit, so an edit's error may come from either. A read, also a stream that is consumed later,
+ * sees exactly the edits made before it was called. Pipelined calls run one after the other, each
+ * with all its pages. Closing without a commit rolls back.
  */
 public final class Transaction implements AutoCloseable {
   private final Conversation conversation;
   private final Edits edits = new Edits();
-  private final Reads reads = new Reads(this::ask);
-  private @Nullable CompletableFuture<?> latest;
+  private final Sequence turns = new Sequence();
   private @Nullable CompletableFuture<Long> commit;
   private boolean open = true;
 
@@ -52,9 +53,8 @@ public final class Transaction implements AutoCloseable {
   }
 
   public CompletableFuture<List<Optional<Entity>>> getManyAsync(List<String> ids, boolean content) {
-    return reads
-        .get(checked(ids), content, false)
-        .thenCompose(Page::all)
+    List<String> wanted = checked(ids);
+    return whole(reads -> reads.get(wanted, content, false))
         .thenApply(found -> found.stream().map(Reads::entity).toList());
   }
 
@@ -65,7 +65,9 @@ public final class Transaction implements AutoCloseable {
 
   public CompletableFuture<List<Optional<LinkedEntity>>> getLinkedAsync(
       List<String> ids, boolean content) {
-    return conversation.linkedReads(this::ask, content).get(checked(ids)).thenCompose(Page::all);
+    List<String> wanted = checked(ids);
+    return inOneTurn(
+        ask -> conversation.linkedReads(ask, content).get(wanted).thenCompose(Page::all));
   }
 
   /**
@@ -74,6 +76,7 @@ public final class Transaction implements AutoCloseable {
    */
   public void forEach(List<String> ids, Consumer<Entity> entities, Consumer<Link> links) {
     List<String> wanted = checked(ids);
+    Reads reads = lazyReads();
     Page.lazily(() -> reads.get(wanted, true, true))
         .forEach(
             found -> {
@@ -92,11 +95,13 @@ public final class Transaction implements AutoCloseable {
 
   public Stream<Link> linksFrom(String id, @Nullable String type) {
     var listing = Reads.listing(id, false, type);
+    Reads reads = lazyReads();
     return Page.lazily(() -> reads.links(listing));
   }
 
   public CompletableFuture<List<Link>> linksFromAsync(String id, @Nullable String type) {
-    return reads.links(Reads.listing(id, false, type)).thenCompose(Page::all);
+    var listing = Reads.listing(id, false, type);
+    return whole(reads -> reads.links(listing));
   }
 
   /** Incoming links, fetched page by page as the stream is consumed. */
@@ -106,20 +111,23 @@ public final class Transaction implements AutoCloseable {
 
   public Stream<Link> linksTo(String id, @Nullable String type) {
     var listing = Reads.listing(id, true, type);
+    Reads reads = lazyReads();
     return Page.lazily(() -> reads.links(listing));
   }
 
   public CompletableFuture<List<Link>> linksToAsync(String id, @Nullable String type) {
-    return reads.links(Reads.listing(id, true, type)).thenCompose(Page::all);
+    var listing = Reads.listing(id, true, type);
+    return whole(reads -> reads.links(listing));
   }
 
   /** The ids reached, each once, without the start. */
   public Stream<String> traverse(Traversal walk) {
+    Reads reads = lazyReads();
     return Page.lazily(() -> reads.traverse(walk.request()));
   }
 
   public CompletableFuture<List<String>> traverseAsync(Traversal walk) {
-    return reads.traverse(walk.request()).thenCompose(Page::all);
+    return whole(reads -> reads.traverse(walk.request()));
   }
 
   /** Every entity of a type, or of all types, in no useful order and without content. */
@@ -128,6 +136,7 @@ public final class Transaction implements AutoCloseable {
     if (type != null) {
       scan.setType(Values.text("a type", type));
     }
+    Reads reads = lazyReads();
     return Page.lazily(() -> reads.scan(scan.build()));
   }
 
@@ -237,7 +246,7 @@ public final class Transaction implements AutoCloseable {
       }
       open = false;
       List<Edit> unsent = edits.take();
-      commit = inTurn(() -> conversation.commit(unsent));
+      commit = turns.add(() -> conversation.commit(unsent));
     }
     return commit.copy();
   }
@@ -246,9 +255,11 @@ public final class Transaction implements AutoCloseable {
   public synchronized void rollback() {
     if (open) {
       open = false;
-      if (latest != null) {
-        latest.whenComplete((reply, error) -> conversation.leave());
-      }
+      turns.add(
+          () -> {
+            conversation.leave();
+            return CompletableFuture.completedFuture(true);
+          });
     }
   }
 
@@ -262,21 +273,33 @@ public final class Transaction implements AutoCloseable {
     return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);
   }
 
-  private synchronized CompletableFuture<Answer> ask(Request.Builder operation) {
+  /** All pages of a read, in one turn, so that no later edit or commit comes between them. */
+  private <T> CompletableFuture<List<T>> whole(Function<Reads, CompletableFuture<Page<T>>> first) {
+    return inOneTurn(ask -> first.apply(new Reads(ask)).thenCompose(Page::all));
+  }
+
+  /** Reads whose pages each take a turn, but see only the edits made so far. */
+  private synchronized Reads lazyReads() {
+    int seen = edits.count();
+    return new Reads(operation -> inOneTurn(ask -> ask.apply(operation.setEditsSeen(seen))));
+  }
+
+  private synchronized <T> CompletableFuture<T> inOneTurn(
+      Function<Function<Request.Builder, CompletableFuture<Answer>>, CompletableFuture<T>> read) {
     if (!open) {
       return CompletableFuture.failedFuture(over());
     }
-    List<Edit> unsent = edits.take();
-    return inTurn(() -> conversation.exchange(unsent, operation));
-  }
-
-  private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> step) {
-    CompletableFuture<T> turn =
-        latest == null || latest.isDone()
-            ? step.get()
-            : latest.handle((reply, error) -> true).thenCompose(done -> step.get());
-    latest = turn;
-    return turn;
+    var unsent = new AtomicReference<>(edits.take());
+    var requests = new Sequence();
+    // A copy, since a caller who cancels the read must not end its turn.
+    return turns
+        .add(
+            () ->
+                read.apply(
+                    operation ->
+                        requests.add(
+                            () -> conversation.exchange(unsent.getAndSet(List.of()), operation))))
+        .copy();
   }
 
   private static List<String> checked(List<String> ids) {

@@ -10,6 +10,7 @@ import static org.branchgraph.client.ScriptedNode.problem;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -54,6 +55,35 @@ class FailoverTest {
     db.close();
     first.close();
     second.close();
+  }
+
+  @Test
+  void theSharedStreamOutlivesTheContextOfItsFirstCaller() {
+    db.close();
+    connect(Config.of(List.of(first.address()), "t"));
+    first.script =
+        request -> Reply.newBuilder().setSnapshot(7).setEntities(Entities.getDefaultInstance());
+    Transaction tx = branch.transaction(Isolation.STRONG);
+    try (Context.CancellableContext request = Context.ROOT.withCancellation()) {
+      request.run(tx::snapshot);
+    }
+
+    assertThat(tx.getMany(List.of(), false)).isEmpty();
+    assertThat(first.received).filteredOn(Request::hasBegin).hasSize(1);
+  }
+
+  @Test
+  void aCommitOnABranchThatIsGoneHasNoOutcomeAndResolvingItFindsNoBranch() {
+    first.script =
+        request ->
+            ScriptedNode.problem(
+                request.hasResolve() ? ErrorCode.NOT_FOUND : ErrorCode.OUTCOME_UNKNOWN);
+    second.script = first.script;
+
+    assertThatThrownBy(this::write)
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            unknown -> assertThatThrownBy(unknown::resolve).isInstanceOf(NotFoundException.class));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.branchgraph.core.branch;
 
-import org.branchgraph.core.catalog.BranchRef;
 import java.util.List;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
@@ -11,6 +10,7 @@ import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;

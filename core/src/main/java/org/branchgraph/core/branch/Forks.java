@@ -5,12 +5,12 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import org.branchgraph.core.catalog.BranchRef;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
@@ -26,7 +26,10 @@ record Forks(Gateway gateway) {
   /** Returns their ids. */
   List<Integer> fork(ForkRequest request, Deadline deadline) {
     check(request);
-    Branch parent = gateway.views().branch(new BranchRef(request.getParent(), request.getParentGeneration()), deadline);
+    Branch parent =
+        gateway
+            .views()
+            .branch(new BranchRef(request.getParent(), request.getParentGeneration()), deadline);
     Layer point = closedAt(parent, request.getAt(), deadline);
     Branch fork =
         Branch.newBuilder()

@@ -9,7 +9,9 @@ public final class NoBranch {
   private NoBranch() {}
 
   public static Failure named(String name) {
-    return BranchRef.parse(name) != null ? anyMore() : NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
+    return BranchRef.parse(name) != null
+        ? anyMore()
+        : NOT_FOUND.because("there is no branch '" + name + "'; see `branchgraph branch list`");
   }
 
   /** For an id or a ref, which a caller can only have had from a branch that existed. */

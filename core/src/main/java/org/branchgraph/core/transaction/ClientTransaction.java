@@ -2,13 +2,13 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.Attempt;
@@ -59,6 +59,7 @@ final class ClientTransaction {
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
       open.setDeadline(deadline);
       buffer(open, request);
+      open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
       // Read afterwards: a rollback may end the transaction while the operation waits.
       over = operate(open, request, reply) || over;
       reply.setSnapshot(open.snapshot());

@@ -4,8 +4,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 
+import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
@@ -53,6 +57,12 @@ final class Plan {
   private final Map<String, Boolean> existsNow = new HashMap<>();
   private final Map<Span, Page> fetched = new HashMap<>();
 
+  /** For a preview: each key's writes, by the number of steps that came before them. */
+  private final TreeBasedTable<ByteString, Integer, Version> history =
+      TreeBasedTable.create(Spans.ORDER, Comparator.naturalOrder());
+
+  private int stepsDone;
+
   Plan(RecordSource source, boolean binding) {
     this.source = source;
     this.binding = binding;
@@ -67,8 +77,24 @@ final class Plan {
     return expected;
   }
 
+  /** The page as it is with the writes of a preview's first steps. */
+  Page over(Span span, Page page, int steps) {
+    if (steps >= stepsDone) {
+      return over(span, page);
+    }
+    Span covered = Spans.covered(span, page);
+    List<Version> own = new ArrayList<>();
+    for (ByteString key : writes.subMap(covered.getFrom(), covered.getTo()).keySet()) {
+      SortedMap<Integer, Version> earlier = history.row(key).headMap(steps);
+      if (!earlier.isEmpty()) {
+        own.add(earlier.get(earlier.lastKey()));
+      }
+    }
+    return Pages.visible(Pages.of(own, ByteString.EMPTY), page);
+  }
+
   /** The page as it is with this plan's writes. */
-  Page over(Span span, Page page) {
+  private Page over(Span span, Page page) {
     Span covered = Spans.covered(span, page);
     Collection<Version> own = writes.subMap(covered.getFrom(), covered.getTo()).values();
     return own.isEmpty() ? page : Pages.visible(Pages.of(own, ByteString.EMPTY), page);
@@ -81,6 +107,7 @@ final class Plan {
         case UserEdit(Edit edit) -> apply(edit);
         case RawWrite(Version version) -> writeRaw(version);
       }
+      stepsDone++;
     }
     fetched.clear();
   }
@@ -261,5 +288,8 @@ final class Plan {
 
   private void write(Version version) {
     writes.put(version.getKey(), version);
+    if (!binding) {
+      history.put(version.getKey(), stepsDone, version);
+    }
   }
 }

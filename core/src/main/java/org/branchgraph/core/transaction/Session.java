@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import org.branchgraph.core.catalog.BranchRef;
-import org.branchgraph.core.catalog.NoBranch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -19,7 +17,9 @@ import org.branchgraph.api.Requests;
 import org.branchgraph.api.Resolve;
 import org.branchgraph.api.Stretch;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
@@ -150,7 +150,8 @@ public final class Session {
     gateway.views().requirePast(resolve.getId().getSent());
     // A deleted branch still answers while it has its records, since forks may hold the commit.
     BranchRef ref = new BranchRef(resolve.getBranch(), resolve.getGeneration());
-    if (ref.in(gateway.catalog().view()) == null && ref.in(gateway.catalog().refresh(deadline)) == null) {
+    if (ref.in(gateway.catalog().view()) == null
+        && ref.in(gateway.catalog().refresh(deadline)) == null) {
       throw NoBranch.anyMore();
     }
     long anchor = Keys.position(ref.id(), Keys.header(resolve.getAnchor()));

@@ -54,6 +54,7 @@ public final class Transaction {
   private @Nullable Plan preview;
 
   private int previewed;
+  private int stepsSeen = Integer.MAX_VALUE;
   private boolean holdsLost;
   private boolean sent;
   private long committedAt;
@@ -123,9 +124,14 @@ public final class Transaction {
     }
     List<Page> edited = new ArrayList<>(pages.size());
     for (Page page : pages) {
-      edited.add(preview.over(spans.get(edited.size()), page));
+      edited.add(preview.over(spans.get(edited.size()), page, stepsSeen));
     }
     return edited;
+  }
+
+  /** From now on, reads see no more than this many of the first edits. */
+  void showEdits(int count) {
+    stepsSeen = count;
   }
 
   private List<Page> readUnswept(List<Span> spans, int limit, boolean content) {

@@ -2,7 +2,6 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
-import org.branchgraph.core.catalog.BranchRef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
@@ -123,7 +123,8 @@ public final class Transactions {
   }
 
   Transaction begin(Begin begin, Transaction.Kind kind, Deadline deadline) {
-    Branch branch = gateway.views().branch(new BranchRef(begin.getBranch(), begin.getGeneration()), deadline);
+    Branch branch =
+        gateway.views().branch(new BranchRef(begin.getBranch(), begin.getGeneration()), deadline);
     Transaction transaction = new Transaction(gateway, branch, begin, kind, deadline);
     open.add(transaction);
     return transaction;

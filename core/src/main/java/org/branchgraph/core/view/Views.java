@@ -5,10 +5,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import org.branchgraph.core.catalog.BranchRef;
 import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
