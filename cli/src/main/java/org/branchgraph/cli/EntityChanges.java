@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to entities, for documents and for people. */
 final class EntityChanges {
-  record State(String type, RawValue props, int contentBytes) {}
+  record State(String type, RawValue props, int contentBytes, boolean kept) {}
 
   private EntityChanges() {}
 
@@ -47,11 +47,17 @@ final class EntityChanges {
     if (!before.getContentHash().equals(after.getContentHash())) {
       parts.add("content of " + after.getContentSize() + " bytes");
     }
+    if (before.getKept() != after.getKept()) {
+      parts.add(after.getKept() ? "kept" : "released");
+    }
     return String.join(", ", parts);
   }
 
   private static State state(EntityState state) {
     return new State(
-        state.getType(), Props.json(Values.decode(state.getPropsList())), state.getContentSize());
+        state.getType(),
+        Props.json(Values.decode(state.getPropsList())),
+        state.getContentSize(),
+        state.getKept());
   }
 }

@@ -29,6 +29,7 @@ final class GetCommand extends ClientCommand {
       String type,
       RawValue props,
       int contentBytes,
+      boolean kept,
       List<LinkDocument> linksFrom,
       List<LinkDocument> linksTo,
       boolean moreLinks) {}
@@ -79,10 +80,12 @@ final class GetCommand extends ClientCommand {
             entity.type(),
             Props.json(entity.props()),
             entity.content().size(),
+            entity.kept(),
             documents(from),
             documents(to),
             from.size() > limit || to.size() > limit);
     var text = new StringBuilder(id + (entity.type().isEmpty() ? "" : " (" + entity.type() + ")"));
+    text.append(entity.kept() ? ", kept" : "");
     new TreeMap<>(entity.props())
         .forEach((name, value) -> text.append("\n  " + name + " = " + JsonValues.format(value)));
     if (document.contentBytes() > 0) {

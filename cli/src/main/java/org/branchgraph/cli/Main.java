@@ -44,6 +44,8 @@ public final class Main {
           DigestCommand.class,
 
           // Keeping and copying them.
+          KeepCommand.Keep.class,
+          KeepCommand.Release.class,
           GcCommand.class,
           CheckCommand.class,
           SyncCommand.class,

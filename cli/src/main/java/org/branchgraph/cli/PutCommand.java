@@ -42,7 +42,8 @@ final class PutCommand extends ClientCommand {
         result,
         (result.created() ? "Created " : "Changed ") + id + " at stamp " + result.stamp() + ".");
     if (result.created()) {
-      output.progress("It will be collected unless root reaches it; see `branchgraph link`.");
+      output.progress(
+          "It will be collected unless root reaches it; see `branchgraph link` and `keep`.");
     }
   }
 

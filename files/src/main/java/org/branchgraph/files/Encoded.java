@@ -68,6 +68,7 @@ sealed interface Encoded {
     }
     var entity = Entity.newBuilder().setId(row.id).addAllProps(row.props).setContent(row.content);
     entity.setType(Objects.requireNonNullElse(row.type, options.type));
+    entity.setKept(row.kept || (options.attach && !row.id.equals(Outline.ROOT)));
     byte[] bytes = checked(entity.build());
     return new EntityRow(row.line, Id.of(row.id), bytes, IdHash.wide(bytes, 0, bytes.length));
   }

@@ -1,11 +1,8 @@
 package org.branchgraph.files;
 
-import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
@@ -52,8 +49,8 @@ public final class Exporter {
       Files.createDirectories(dir);
       try (var entities = new JsonLinesWriter(dir.resolve("entities.jsonl"));
           var links = new JsonLinesWriter(dir.resolve("links.jsonl"))) {
-        Iterator<List<String>> batches =
-            Iterators.partition(scanner.scan(null).map(Entity::id).iterator(), IDS_PER_READ);
+        var batches =
+            new SharedBatches(scanner.scan(null).map(Entity::id).iterator(), IDS_PER_READ);
         progress.begin("entities written", 0);
         Workers.threads(READERS)
             .forEach(
@@ -61,20 +58,15 @@ public final class Exporter {
                 reader -> {
                   try (reader) {
                     reader.snapshot();
-                    for (List<String> ids; !(ids = next(batches)).isEmpty(); ) {
-                      reader.forEach(ids, entities::write, links::write);
-                      progress.add(ids.size());
-                    }
+                    batches.drain(
+                        ids -> {
+                          reader.forEach(ids, entities::write, links::write);
+                          progress.add(ids.size());
+                        });
                   }
                 });
         return new Result(entities.publish(), links.publish(), stamp);
       }
-    }
-  }
-
-  private static List<String> next(Iterator<List<String>> batches) {
-    synchronized (batches) {
-      return Iterators.getNext(batches, List.of());
     }
   }
 }

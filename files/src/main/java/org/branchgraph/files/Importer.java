@@ -94,6 +94,10 @@ public final class Importer {
     var writer = new BatchWriter(workspace, checkpoint, progress);
     checkpoint.begin(workspace.startStamp());
     writeEntities(writer, created);
+    if (options.attach && missing.size() < undeclared.size()) {
+      List<String> ends = Lists.transform(inStoredOrder(undeclared), outline::id);
+      new Keeper(workspace, progress, true).change(ends.iterator(), null);
+    }
     int links = (int) IntStream.range(0, staging.links.size()).filter(outline::isLinkKept).count();
     progress.begin("links written", links);
     writer.writeLinks(staging.links, outline::isLinkKept);
@@ -142,7 +146,7 @@ public final class Importer {
     for (int file = 0; file < staging.entities.size(); file++) {
       writer.writeEntities("file " + file, staging.entities.get(file), staging.additions.get(file));
     }
-    Entity entity = Entity.newBuilder().setType(options.type).build();
+    Entity entity = Entity.newBuilder().setType(options.type).setKept(options.attach).build();
     writer.write(
         Lists.transform(inStoredOrder(created), outline::id),
         id -> Edit.newBuilder().setPut(entity.toBuilder().setId(id)).build());

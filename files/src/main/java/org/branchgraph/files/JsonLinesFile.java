@@ -69,9 +69,11 @@ final class JsonLinesFile {
     var row = new Row(line);
     List<String> names = new ArrayList<>();
     List<Value> values = new ArrayList<>();
+    boolean exported = false;
     for (String name; (name = json.nextFieldName()) != null; ) {
       if (json.nextToken() == JsonToken.START_OBJECT && name.equals("props")) {
         readProps(row);
+        exported = true;
         continue;
       }
       Value value = value(name);
@@ -81,6 +83,12 @@ final class JsonLinesFile {
         names.add(name);
         values.add(value);
       }
+    }
+    // In a row whose props stand beside the id, "kept" is one of them.
+    int kept = exported && file.kind() == Kind.ENTITIES ? names.indexOf("kept") : -1;
+    if (kept >= 0 && values.get(kept).hasFlag()) {
+      names.remove(kept);
+      row.kept = values.remove(kept).getFlag();
     }
     List<Column> columns = header(names);
     for (int i = 0; i < columns.size(); i++) {

@@ -39,6 +39,9 @@ final class JsonLinesWriter implements AutoCloseable {
           if (!entity.content().isEmpty()) {
             field("content", entity.content());
           }
+          if (entity.kept()) {
+            json.writeBooleanField("kept", true);
+          }
         });
   }
 

@@ -20,6 +20,7 @@ final class Row {
   final long line;
   final List<Prop> props = new ArrayList<>();
   ByteString content = ByteString.EMPTY;
+  boolean kept;
   @Nullable String id;
   @Nullable String type;
   @Nullable String source;

@@ -8,6 +8,7 @@ const TONES = { added: 'good', removed: 'bad', changed: 'busy' };
 // No prop's name can be equal to these.
 const TYPE = Symbol('type');
 const CONTENT = Symbol('content');
+const KEPT = Symbol('kept');
 
 export function kindOf({ before, after }) {
   if (!before) return 'added';
@@ -23,6 +24,7 @@ function fields(state) {
   );
   if (state && !('source' in state)) all.set(TYPE, [state.type, state.type]);
   if (state?.contentSize) all.set(CONTENT, [state.contentHash, counted(state.contentSize, 'byte')]);
+  if (state?.kept) all.set(KEPT, [true, 'yes']);
   return all;
 }
 

@@ -1,0 +1,171 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.Outline.ROOT;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.NotFoundException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.client.Traversal;
+import org.branchgraph.pump.Workers;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps or releases any number of entities, in as many commits as it takes. */
+public final class Keeper {
+  private static final int THREADS = 16;
+  private static final int IDS_PER_COMMIT = 2_000;
+  private static final int IDS_PER_STEP = 50;
+  private static final int TRIES_MAX = 3;
+
+  /** Which entities are meant, given some ids. Root never is. */
+  public enum Scope {
+    /** Those with the ids. */
+    NAMED,
+    /** Those, and all that they reach. */
+    REACHED,
+    /** Those, and all that links join to them in either direction, except by way of root. */
+    CONNECTED,
+    ALL
+  }
+
+  /**
+   * Some entities of a branch.
+   *
+   * @param type if set, only those of this type
+   */
+  public record Selection(Scope scope, List<String> ids, @Nullable String type) {}
+
+  private final Workspace workspace;
+  private final Progress progress;
+  private final boolean kept;
+
+  Keeper(Workspace workspace, Progress progress, boolean kept) {
+    this.workspace = workspace;
+    this.progress = progress;
+    this.kept = kept;
+  }
+
+  /**
+   * Returns how many entities it changed. Run again after a failure, it does the rest.
+   *
+   * @param kept true to keep them, false to release them
+   * @throws NotFoundException before anything is written, if one of the ids names no entity
+   */
+  public static long run(
+      Branch branch, Selection selection, boolean kept, Consumer<String> progressLines) {
+    try (var workspace = new Workspace(branch);
+        Transaction reader = branch.transactionAt(workspace.startStamp())) {
+      List<String> ids = selection.ids();
+      int missing = reader.getMany(ids, false).indexOf(Optional.empty());
+      if (missing >= 0) {
+        throw new NotFoundException(
+            "there is no entity '%s' on %s; check the id and --branch"
+                .formatted(ids.get(missing), branch));
+      }
+      var keeper = new Keeper(workspace, new Progress(progressLines), kept);
+      Iterator<String> selected =
+          switch (selection.scope()) {
+            case NAMED -> ids.stream().distinct().iterator();
+            case REACHED -> reached(reader, ids);
+            case CONNECTED -> keeper.connected(ids);
+            case ALL ->
+                reader
+                    .scan(selection.type())
+                    .filter(entity -> entity.kept() != kept)
+                    .map(Entity::id)
+                    .iterator();
+          };
+      return keeper.change(selected, selection.type());
+    }
+  }
+
+  private static Iterator<String> reached(Transaction reader, List<String> starts) {
+    Set<String> seen = new HashSet<>();
+    Function<String, Stream<String>> walk =
+        start -> Stream.concat(Stream.of(start), reader.traverse(Traversal.out(start)));
+    // What a start that was reached reaches has been seen as well.
+    Iterator<String> unseen = Iterators.filter(starts.iterator(), start -> !seen.contains(start));
+    return Iterators.filter(
+        Iterators.concat(Iterators.transform(unseen, start -> walk.apply(start).iterator())),
+        seen::add);
+  }
+
+  private Iterator<String> connected(List<String> starts) {
+    Set<String> seen = ConcurrentHashMap.newKeySet();
+    seen.addAll(starts);
+    seen.add(ROOT);
+    progress.begin("connected entities found", 0);
+    for (List<String> level = starts; !level.isEmpty(); ) {
+      List<String> next = Collections.synchronizedList(new ArrayList<>());
+      Workers.threads(THREADS)
+          .forEach(
+              Lists.partition(level, IDS_PER_STEP),
+              ids -> {
+                next.addAll(workspace.run(tx -> neighbours(tx, ids)).filter(seen::add).toList());
+                progress.add(ids.size());
+              });
+      level = next;
+    }
+    return seen.iterator();
+  }
+
+  private static Stream<String> neighbours(Transaction transaction, List<String> ids) {
+    Stream.Builder<String> found = Stream.builder();
+    for (String id : ids) {
+      transaction.linksFrom(id).forEach(link -> found.add(link.target()));
+      transaction.linksTo(id).forEach(link -> found.add(link.source()));
+    }
+    return found.build();
+  }
+
+  /** Passes over the entities that are gone, or are as they should be. Counts the others. */
+  long change(Iterator<String> ids, @Nullable String type) {
+    progress.begin(kept ? "entities kept" : "entities released", 0);
+    var batches = new SharedBatches(Iterators.filter(ids, id -> !id.equals(ROOT)), IDS_PER_COMMIT);
+    var changed = new AtomicLong();
+    Workers.threads(THREADS)
+        .forEach(
+            Collections.nCopies(THREADS, batches),
+            shared -> shared.drain(batch -> changed.addAndGet(commit(batch, type))));
+    return changed.get();
+  }
+
+  private int commit(List<String> ids, @Nullable String type) {
+    for (int tries = 1; ; tries++) {
+      try {
+        int changed = workspace.run(transaction -> edit(transaction, ids, type));
+        progress.add(changed);
+        return changed;
+      } catch (NotFoundException deletedMeanwhile) {
+        if (tries == TRIES_MAX) {
+          throw deletedMeanwhile;
+        }
+      }
+    }
+  }
+
+  private int edit(Transaction transaction, List<String> ids, @Nullable String type) {
+    List<String> due =
+        transaction.getMany(ids, false).stream()
+            .flatMap(Optional::stream)
+            .filter(entity -> entity.kept() != kept && (type == null || entity.type().equals(type)))
+            .map(Entity::id)
+            .toList();
+    due.forEach(kept ? transaction::keep : transaction::release);
+    return due.size();
+  }
+}
