@@ -36,6 +36,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,6 +70,7 @@ import org.junit.jupiter.api.io.TempDir;
 class GrpcServerTest {
   private static final String HOST = "127.0.0.1";
   private static final String TOKEN = "secret";
+  private static final String SLOW_TOKEN = "unknown while the catalog is out of reach";
 
   private static final long HEAP_BYTES = 1 << 30;
 
@@ -245,6 +247,43 @@ class GrpcServerTest {
   }
 
   @Test
+  void aCompressedWatchOfTheHealthCountsWithItsPlainSize() throws Exception {
+    var health = HealthGrpc.newBlockingV2Stub(channel).withCompression("gzip");
+    assertThatThrownBy(() -> health.watch(naming("x".repeat(500_000))).read())
+        .hasMessageContaining("CANCELLED");
+    assertThat(health.watch(naming("")).read().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+  }
+
+  @Test
+  void aMessageCountsByTheObjectsThatItWouldBecome() throws Exception {
+    serve(HEAP_BYTES / 4);
+    for (String compression : List.of("identity", "gzip")) {
+      var stub = TransactionsGrpc.newBlockingV2Stub(with(TOKEN)).withCompression(compression);
+      var session = stub.session();
+      session.write(emptyRequests(500_000));
+      assertThat(session.read().getRepliesCount()).isOne();
+      session.write(emptyRequests(2_000_000));
+      assertThatThrownBy(session::read)
+          .hasMessageContaining("INVALID_ARGUMENT: the request has 2000000 parts");
+    }
+  }
+
+  @Test
+  void whatArrivesWhileTokensAreCheckedIsBounded() throws Exception {
+    var stranger = TransactionsGrpc.newBlockingV2Stub(with(SLOW_TOKEN, connect()));
+    var request = Request.newBuilder();
+    request.getGetBuilder().addIds("x".repeat(3 << 20));
+    var first = stranger.session();
+    first.write(askingFor(0));
+    // Together they pass the sixteenth of the heap that strangers have.
+    for (int i = 0; i < 24; i++) {
+      stranger.session().write(Requests.newBuilder().addRequests(request).build());
+    }
+    assertThatThrownBy(first::read).hasMessageContaining("UNAVAILABLE");
+    assertThat(retire(with(TOKEN), "")).isNotNull();
+  }
+
+  @Test
   void watchersOfTheHealthAreBoundedApartFromClients() throws Exception {
     var health = HealthGrpc.newBlockingV2Stub(connect());
     for (int i = 0; i < STREAMS_PER_CONNECTION; i++) {
@@ -344,6 +383,12 @@ class GrpcServerTest {
         .isEqualTo("UNAVAILABLE");
   }
 
+  private static Requests emptyRequests(int count) {
+    return Requests.newBuilder()
+        .addAllRequests(Collections.nCopies(count, Request.getDefaultInstance()))
+        .build();
+  }
+
   private static HealthCheckRequest naming(String service) {
     return HealthCheckRequest.newBuilder().setService(service).build();
   }
@@ -416,6 +461,9 @@ class GrpcServerTest {
 
     @Override
     public Caller authenticate(String token, Deadline deadline) {
+      if (token.equals(SLOW_TOKEN)) {
+        lane().sleep(30_000);
+      }
       if (!token.equals(TOKEN)) {
         throw DENIED.because("unknown token");
       }

@@ -29,15 +29,20 @@ final class Connections {
   /** All that gRPC tells a call of its connection. */
   private record Ends(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
+  private final Backlog.Budget ofClients;
+  private final Backlog.Budget ofStrangers;
   private final int max;
   private final Semaphore places;
   private final Lobby<ChannelHandlerContext> lobby;
   private final Map<Ends, Connection> open = new ConcurrentHashMap<>();
 
   /**
-   * @param afforded by the heap
+   * @param afforded how many the heap has room for
+   * @param backlogBytesMax for those with a good token; the others have a quarter as much
    */
-  Connections(int afforded) {
+  Connections(int afforded, long backlogBytesMax) {
+    ofClients = new Backlog.Budget(backlogBytesMax);
+    ofStrangers = new Backlog.Budget(backlogBytesMax / 4);
     max = Math.min(afforded, Descriptors.FOR_CLIENTS);
     places = new Semaphore(max);
     int strangers = Math.min(afforded, Descriptors.FOR_LOBBY);
@@ -70,7 +75,10 @@ final class Connections {
       Channel channel = (Channel) accepted;
       var ends = new Ends(channel.localAddress(), channel.remoteAddress());
       // Below gRPC's handlers, whose close would wait for the client's consent.
-      channel.pipeline().addFirst(new Connection(ends));
+      var connection = new Connection(ends);
+      channel
+          .pipeline()
+          .addFirst(connection, new Backlog(() -> connection.admitted ? ofClients : ofStrangers));
       context.fireChannelRead(accepted);
     }
   }
@@ -79,7 +87,7 @@ final class Connections {
   final class Connection extends ChannelHandlerAdapter {
     private final Ends ends;
     private @Nullable ChannelHandlerContext waiting;
-    private boolean admitted;
+    private volatile boolean admitted;
 
     private Connection(Ends ends) {
       this.ends = ends;

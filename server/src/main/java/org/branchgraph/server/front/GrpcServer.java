@@ -41,6 +41,11 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MESSAGE_BYTES_MAX = 96 << 20;
 
   private static final int INTAKES_PER_HEAP = 8;
+
+  /** Parsed requests may so take up to about two fifths of the heap. */
+  private static final int HEAP_BYTES_PER_OBJECT = 160;
+
+  private static final int BACKLOGS_PER_HEAP = 4;
   private static final int OUTFLOWS_PER_HEAP = 4;
   private static final int HEAP_BYTES_PER_STREAM = 2 * Outflow.SLACK_BYTES;
   private static final int HEALTH_STREAMS_MAX = 1024;
@@ -79,14 +84,18 @@ public final class GrpcServer implements AutoCloseable {
       throws IOException {
     this.frontends = frontends;
     this.metrics = metrics;
-    Intake intake = new Intake(Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP));
+    Intake intake =
+        new Intake(
+            Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP),
+            heapBytes / HEAP_BYTES_PER_OBJECT);
     metrics.gauge(
         "request_bytes", "Of requests that are arriving or unanswered", intake::heldBytes);
     Outflow outflow = new Outflow(Math.max(MESSAGE_BYTES_MAX, heapBytes / OUTFLOWS_PER_HEAP));
     metrics.gauge("reply_bytes", "Of replies that clients are behind with", outflow::heldBytes);
     int streamsMax = Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM);
     Places streams = new Places(streamsMax);
-    connections = new Connections(streamsMax);
+    connections =
+        new Connections(streamsMax, Math.max(MESSAGE_BYTES_MAX, heapBytes / BACKLOGS_PER_HEAP));
     metrics.gauge("connections", "Of clients, authenticated or not", connections::count);
     setServing(false);
     int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
@@ -142,7 +151,7 @@ public final class GrpcServer implements AutoCloseable {
     List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
     methods.add(
         ServerMethodDefinition.create(
-            TransactionsGrpc.getSessionMethod(),
+            WeighingMarshaller.forRequestsOf(TransactionsGrpc.getSessionMethod()),
             (call, headers) ->
                 new SessionCall(call, headers, connections.of(call), forSession(headers), metrics)
                     .start()));
@@ -158,9 +167,10 @@ public final class GrpcServer implements AutoCloseable {
 
   private <Q, R> ServerMethodDefinition<Q, R> unary(MethodDescriptor<Q, R> method) {
     return ServerMethodDefinition.create(
-        method,
+        WeighingMarshaller.forRequestsOf(method),
         (call, headers) ->
             new UnaryCall<>(
+                    method,
                     call,
                     headers,
                     connections.of(call),

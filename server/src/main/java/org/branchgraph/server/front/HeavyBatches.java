@@ -25,8 +25,9 @@ final class HeavyBatches {
     this.share = share;
   }
 
-  void received(Requests requests, long bytes) {
-    if (bytes <= (long) BYTES_PER_REQUEST_MIN * requests.getRequestsCount()) {
+  void received(Requests requests, Intake.Weight weight) {
+    long bytes = weight.known() + weight.guessed();
+    if (weight.known() <= (long) BYTES_PER_REQUEST_MIN * requests.getRequestsCount()) {
       share.release(bytes);
       return;
     }

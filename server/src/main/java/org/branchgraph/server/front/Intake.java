@@ -1,5 +1,8 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
@@ -7,10 +10,13 @@ import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.branchgraph.core.runtime.Failure;
 
 /**
  * Bounds the bytes of clients' messages that a node holds, from the first byte of each until it has
- * been dealt with. gRPC tells of a message that is still arriving only to a tracer.
+ * been dealt with. gRPC tells of a message that is still arriving only to a tracer. A message
+ * counts with its inflated size, or by the objects that it is parsed into if that comes to more.
  */
 final class Intake extends ServerStreamTracer.Factory {
   /** Messages up to this size have a reserve, so that large ones never crowd them out. */
@@ -23,9 +29,16 @@ final class Intake extends ServerStreamTracer.Factory {
 
   private final long largeMax;
   private final long smallMax;
+  private final long objectsMax;
+  private final long bytesPerObject;
   private final AtomicLong held = new AtomicLong();
 
-  Intake(long bytesMax) {
+  /** What a message holds: for certain, and beyond that at most. */
+  record Weight(long known, long guessed) {}
+
+  Intake(long bytesMax, long objectsMax) {
+    this.objectsMax = objectsMax;
+    bytesPerObject = bytesMax / objectsMax;
     largeMax = bytesMax;
     smallMax = bytesMax + bytesMax / 4;
   }
@@ -47,7 +60,8 @@ final class Intake extends ServerStreamTracer.Factory {
   /** Takes nothing from the bytes that clients with a token may hold. */
   private static final class HealthShare extends ServerStreamTracer {
     private final Reset reset = new Reset();
-    private long bytes;
+    private long wireBytes;
+    private long plainBytes;
 
     @Override
     public Context filterContext(Context context) {
@@ -56,7 +70,17 @@ final class Intake extends ServerStreamTracer.Factory {
 
     @Override
     public void inboundWireSize(long more) {
-      bytes += more;
+      wireBytes += more;
+      check(wireBytes);
+    }
+
+    @Override
+    public void inboundUncompressedSize(long more) {
+      plainBytes += more;
+      check(plainBytes);
+    }
+
+    private void check(long bytes) {
       if (bytes > HEALTH_BYTES_MAX) {
         reset.because("the request is too large for a health check");
       }
@@ -65,14 +89,15 @@ final class Intake extends ServerStreamTracer.Factory {
 
   /** What one call holds. Thread-safe. */
   final class Share extends ServerStreamTracer {
-    private Runnable onRefusal = () -> {};
+    private Consumer<Failure> onRefusal = reason -> {};
     private long arriving;
+    private long guessed;
     private long bytes;
     private boolean compressed;
-    private boolean closed;
+    private volatile boolean closed;
 
     /** A call that is refused has lost its share, and must end. */
-    synchronized void onRefusal(Runnable action) {
+    synchronized void onRefusal(Consumer<Failure> action) {
       onRefusal = action;
     }
 
@@ -83,15 +108,46 @@ final class Intake extends ServerStreamTracer.Factory {
 
     @Override
     public synchronized void inboundWireSize(long more) {
-      if (closed) {
-        return;
-      }
       arriving += more;
-      bytes += more;
-      if (held.addAndGet(more) > (arriving > SMALL_BYTES ? largeMax : smallMax)) {
-        close();
-        onRefusal.run();
+      hold(more);
+    }
+
+    /** The message that has arrived is about to be parsed into so many objects. */
+    synchronized void holdObjects(long objects) {
+      if (objects > objectsMax) {
+        refuse(
+            INVALID_ARGUMENT.because(
+                "the request has %d parts, and this node's heap allows %d; send it in pieces"
+                    .formatted(objects, objectsMax)));
+      } else {
+        inboundWireSize(Math.max(0, objects * bytesPerObject - arriving));
       }
+    }
+
+    /** As {@link #holdObjects}, for a number that is seldom reached. */
+    synchronized void guessObjects(long objects) {
+      guessed = objects * bytesPerObject;
+      hold(guessed);
+    }
+
+    private void hold(long more) {
+      if (!closed) {
+        bytes += more;
+        if (held.addAndGet(more) > (arriving > SMALL_BYTES ? largeMax : smallMax)) {
+          refuse(
+              UNAVAILABLE.because("this node holds too many bytes of requests; try again shortly"));
+        }
+      }
+    }
+
+    private void refuse(Failure reason) {
+      close();
+      onRefusal.accept(reason);
+    }
+
+    /** If so, the call is ending, and its messages are no longer parsed. */
+    boolean isClosed() {
+      return closed;
     }
 
     @Override
@@ -107,8 +163,9 @@ final class Intake extends ServerStreamTracer.Factory {
     }
 
     /** The bytes of the message that has just been parsed. They are held until released. */
-    synchronized long endMessage() {
-      long message = arriving;
+    synchronized Weight endMessage() {
+      Weight message = new Weight(arriving, guessed);
+      guessed = 0;
       arriving = 0;
       return message;
     }

@@ -2,7 +2,6 @@ package org.branchgraph.server.front;
 
 import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
 import static org.branchgraph.api.CallHeaders.ERROR;
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.base.Ascii;
 import io.grpc.Metadata;
@@ -40,11 +39,7 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
     this.frontend = frontend;
     this.lane = frontend.lane();
     this.token = Bearer.token(headers.get(AUTHORIZATION));
-    share.onRefusal(() -> lane.execute(this::refuse));
-  }
-
-  private void refuse() {
-    fail(UNAVAILABLE.because("this node holds too many bytes of requests; try again shortly"));
+    share.onRefusal(reason -> lane.execute(() -> fail(reason)));
   }
 
   /** In a fiber: checks the token, and then that the connection has a place. */

@@ -51,11 +51,14 @@ final class SessionCall extends LaneCall<Requests, Replies> {
 
   @Override
   public void onMessage(Requests requests) {
-    long bytes = share.endMessage();
+    if (share.isClosed()) {
+      return;
+    }
+    Intake.Weight weight = share.endMessage();
     inFiber(
         () -> {
           if (stream != null) {
-            heavy.received(requests, bytes);
+            heavy.received(requests, weight);
             meter.received(requests);
             stream.receive(requests);
             batchesOwed++;

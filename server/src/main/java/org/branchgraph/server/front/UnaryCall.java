@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import io.grpc.Context;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.time.Duration;
@@ -21,6 +22,7 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   /** Giving up a little early lets the client hear why, instead of only that its time ran out. */
   private static final long REPLY_MARGIN_MILLIS = 100;
 
+  private final MethodDescriptor<Q, R> method;
   private final Semaphore places;
   private final Metrics metrics;
   private final Deadline deadline;
@@ -28,6 +30,7 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   private boolean received;
 
   UnaryCall(
+      MethodDescriptor<Q, R> method,
       ServerCall<Q, R> call,
       Metadata headers,
       Connections.Connection connection,
@@ -35,6 +38,7 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
       Semaphore places,
       Metrics metrics) {
     super(call, headers, connection, frontend);
+    this.method = method;
     this.places = places;
     this.metrics = metrics;
     this.startNanos = lane.nanos();
@@ -63,7 +67,9 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
   @Override
   public void onMessage(Q request) {
     received = true;
-    inFiber(() -> answer(request));
+    if (!share.isClosed()) {
+      inFiber(() -> answer(request));
+    }
   }
 
   @Override
@@ -80,7 +86,7 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
       throw UNAVAILABLE.because("the node has too many calls under way; try again shortly");
     }
     try {
-      send(frontend.call(call.getMethodDescriptor(), token, request, deadline));
+      send(frontend.call(method, token, request, deadline));
       succeed();
     } finally {
       places.release();
@@ -89,6 +95,6 @@ final class UnaryCall<Q, R> extends LaneCall<Q, R> {
 
   @Override
   void ended(Status status) {
-    metrics.called(call.getMethodDescriptor(), status, lane.nanos() - startNanos);
+    metrics.called(method, status, lane.nanos() - startNanos);
   }
 }

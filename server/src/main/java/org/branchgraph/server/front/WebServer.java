@@ -26,6 +26,8 @@ public final class WebServer implements AutoCloseable {
     // The JDK's server takes its limits from nowhere else.
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "30");
+    System.setProperty("sun.net.httpserver.maxRspTime", "60");
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
   }
 
   private final Backend backend;
