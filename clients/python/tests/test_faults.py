@@ -53,7 +53,7 @@ def test_every_commit_counts_once_while_each_node_freezes_or_dies(
     assert props(branch) == {"flow": 1 + 9 + sum(worker.result() for worker in workers)}
 
 
-def test_without_a_majority_strong_work_is_refused_and_weak_reads_go_on(
+def test_without_a_majority_strong_work_is_refused_and_weak_reads_go_on_once_it_is_known_gone(
     cluster: Cluster, branch: Branch
 ) -> None:
     alone = cluster.connect(node=0, timeout=3).branch(branch.name)
@@ -67,7 +67,16 @@ def test_without_a_majority_strong_work_is_refused_and_weak_reads_go_on(
                 alone.run(lambda tx: tx.get("a"))
 
         eventually(is_refused, pytest.fail.Exception)  # type: ignore[arg-type]
-        assert alone.transaction("weak").get("root") is not None
+        # Nodes that still accept connections may only be busy, which is no reason to go stale.
+        time.sleep(5)
+        with pytest.raises(Unavailable):
+            alone.transaction("weak").get("root")
+    cluster.signal(signal.SIGKILL, 1, 2)
+    assert alone.transaction("weak").get("root") is not None
+    eventually(is_refused, pytest.fail.Exception)  # type: ignore[arg-type]
+    time.sleep(5)
+    assert alone.transaction("weak").snapshot_age > 5
+    cluster.up()
     assert props(branch) == {"flow": 1}
 
 

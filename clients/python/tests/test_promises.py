@@ -2,10 +2,12 @@
 
 import shutil
 import subprocess
+import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from typing import Literal
 
 import pytest
@@ -201,3 +203,25 @@ def test_a_cut_off_node_serves_weak_reads_only_and_holds_nobody_up(cluster: Clus
 
     healed = eventually(lambda: props(alone.transaction("weak", after=after), id), Unavailable)
     assert healed == {"flow": 2}
+
+
+@pytest.mark.skipif(not may_filter_packets(), reason="needs nft, and the right to use it")
+def test_a_stale_snapshot_is_only_for_a_client_that_reaches_no_fresh_node(cluster: Cluster) -> None:
+    alone = cluster.connect(node=0).branch("main")
+    clients = [cluster.connect().branch("main") for _ in range(9)]
+    ids = create(clients[0], len(clients))
+
+    def sees_own_commits(main: Branch, id: str) -> None:
+        for flow in range(1, 4):
+            eventually(partial(set_flow, main, flow, id), Unavailable)
+            tx = main.transaction("weak")
+            assert props(tx, id) == {"flow": flow}
+            assert tx.snapshot_age <= 5
+
+    with cut_off(cluster, 0):
+        with ThreadPoolExecutor(len(clients)) as pool:
+            list(pool.map(sees_own_commits, clients, ids))
+        time.sleep(5)
+        assert alone.transaction("weak").snapshot_age > 5
+        assert cluster.connect().branch("main").transaction("weak").snapshot_age <= 5
+    eventually(lambda: alone.transaction("strong").get("root"), Unavailable)

@@ -3,7 +3,15 @@
 import threading
 from functools import partial
 
-from branchgraph._errors import Error, NodeLost, NotFound, OutcomeUnknown, Unavailable, from_problem
+from branchgraph._errors import (
+    CutOff,
+    Error,
+    NodeLost,
+    NotFound,
+    OutcomeUnknown,
+    Unavailable,
+    from_problem,
+)
 from branchgraph._nodes import Attempts, Node, Nodes
 from branchgraph._session import Session
 from branchgraph.v1.transactions_pb2 import Begin, Committed, Edit, Reply, Request, Resolve
@@ -40,6 +48,7 @@ class Conversation:
     def __init__(self, route: Route, begin: Begin, rerunnable: bool) -> None:
         """`rerunnable` says that the caller runs it all again if the node is lost."""
         self.snapshot = 0
+        self.snapshot_age = 0.0
         self._session: Session | None = None
         self._route = route
         self._begin = begin
@@ -69,6 +78,7 @@ class Conversation:
             raise
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
+        self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
         return reply
 
     def commit(self, edits: list[Edit]) -> int:
@@ -104,6 +114,10 @@ class Conversation:
                 return self._attempt(node, edits, operation, attempts)
             except Unavailable as error:
                 self.leave()
+                if isinstance(error, CutOff):
+                    attempts.cut_off(node, error.unreached)
+                    if first:
+                        continue
                 refusals += not isinstance(error, NodeLost)
                 if not attempts.failed(node) or not first or refusals == _REFUSALS_MAX:
                     raise
@@ -119,7 +133,7 @@ class Conversation:
         if self._session is None:
             self._session, self._id = session, next(self._route.nodes.sequence)
             self._begin.own_last = self._route.own_last
-            self._begin.first_try = deadline < attempts.deadline
+            self._begin.fresh_only = attempts.wants_fresh()
             (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
         movable = (self._rerunnable or not self._observed) and attempts.may_move()
         for piece in ahead:

@@ -1,6 +1,6 @@
 """The errors, and their translation from the wire."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import grpc
 
@@ -26,6 +26,14 @@ class NodeLost(Unavailable):
     def at(cls, address: str, cause: str) -> "NodeLost":
         advice = "try again, and check that the cluster is up"
         return cls(f"no answer from {address} ({cause}); {advice}")
+
+
+class CutOff(NodeLost):
+    """The node cannot reach a replica that is fresh enough. `unreached` names those it misses."""
+
+    def __init__(self, message: str, unreached: Sequence[str] = ()) -> None:
+        super().__init__(message)
+        self.unreached = unreached
 
 
 class OutcomeUnknown(Error):
@@ -101,6 +109,8 @@ _BY_STATUS: dict[grpc.StatusCode, type[Error]] = {
 
 
 def from_problem(problem: graph_pb2.Problem) -> Error:
+    if problem.cut_off:
+        return CutOff(problem.message, list(problem.unreached))
     return _BY_CODE.get(problem.code, Error)(problem.message)
 
 

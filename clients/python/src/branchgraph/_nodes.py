@@ -6,7 +6,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from time import monotonic
 
 from google.protobuf import descriptor_pool
@@ -20,6 +20,7 @@ from branchgraph._session import SLOW, M, Session
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
 _RESERVE = 0.15
+_OTHER_CANDIDATES = 8
 _CLOSED = "the database was closed; connect again"
 
 # Its own generator: the client neither follows nor disturbs a user's random.seed().
@@ -86,6 +87,11 @@ class Node:
         session = self._session
         return bool(session and session.greeted and not session.end and not session.is_silent())
 
+    def is_out_of_reach(self) -> bool:
+        """Whether its connection has failed or fallen silent. One still being made has not."""
+        session = self._session
+        return session is not None and (session.end is not None or session.is_silent())
+
     def close(self) -> None:
         with self._lock:
             session = self._session
@@ -114,9 +120,7 @@ class Nodes:
                 "a connection does not survive fork(); use threads, or start processes with"
                 " multiprocessing's 'spawn' method and connect in each"
             )
-        if hint and hint not in self._by_address and not self.config.pinned:
-            self._by_address.setdefault(hint, Node(hint, self))
-        for node in (self._by_address.get(hint), self._home):
+        for node in (self._named(hint), self._home):
             if node is not None and node is not avoid and node.is_healthy():
                 return node
         healthy = self._find(lambda node: node is not avoid and node.is_healthy())
@@ -128,6 +132,16 @@ class Nodes:
             or self._find(Node.is_responsive)
             or _random.choice(list(self._by_address.values()))
         )
+
+    def candidates(self, addresses: Iterable[str]) -> list[Node]:
+        """The named nodes that it may use, and a few others, which may reach what those hold."""
+        named = filter(None, map(self._named, addresses))
+        return list(dict.fromkeys([*named, *list(self._by_address.values())[:_OTHER_CANDIDATES]]))
+
+    def _named(self, address: str) -> Node | None:
+        if address and address not in self._by_address and not self.config.pinned:
+            self._by_address.setdefault(address, Node(address, self))
+        return self._by_address.get(address)
 
     def has_alternative_to(self, failing: Node) -> bool:
         return bool(
@@ -181,20 +195,44 @@ class Attempts:
         self._failed_node: Node | None = None
         self._failures = 0
         self._slow_failures = 0
+        # Once a node has said that it is cut off: that node, and those that may be fresher.
+        self._stale_node: Node | None = None
+        self._candidates: list[Node] = []
 
     def next(self, hint: str) -> Node:
         if self._failures > 1:  # The first change of node is immediate.
             backoff(self._failures)
         self._started_at = monotonic()
-        return self._nodes.choose(hint, self._failed_node)
+        if self._stale_node is None:
+            return self._nodes.choose(hint, self._failed_node)
+        left = [node for node in self._candidates if not node.is_out_of_reach()]
+        self._candidates = left[1:] + left[:1]
+        return left[0] if left else self._stale_node
+
+    def wants_fresh(self) -> bool:
+        """Whether a node besides the one just chosen might have a fresh snapshot."""
+        if self._stale_node is None:
+            return len(self._nodes) > 1 or not self._nodes.config.pinned
+        return bool(self._candidates)
+
+    def cut_off(self, node: Node, unreached: Iterable[str]) -> None:
+        """Notes that the node is cut off from the replicas with these addresses."""
+        node.shunned_until = monotonic() + _SHUN_TIME
+        if self._stale_node is None:
+            self._stale_node = node
+            self._candidates = self._nodes.candidates(unreached)
+            for candidate in self._candidates:  # So that those out of reach fall silent together.
+                candidate.session()
+        self._candidates = [each for each in self._candidates if each is not node]
 
     def may_move(self) -> bool:
         """When several nodes seem silent, the likelier cause is a slow line."""
-        return self._slow_failures < 2
+        return self._slow_failures < 2 or bool(self._candidates)
 
     def attempt_deadline(self) -> float:
         """The deadline of an attempt that could be repeated: the first leaves time for others."""
-        return self.share(1 / 4) if not self._failures and len(self._nodes) > 1 else self.deadline
+        first = not self._failures and self._stale_node is None
+        return self.share(1 / 4) if first and len(self._nodes) > 1 else self.deadline
 
     def share(self, fraction: float) -> float:
         """The moment at which this share of the remaining time is over."""

@@ -60,9 +60,20 @@ class Transaction:
     @property
     def snapshot(self) -> int:
         """The stamp that the transaction reads at. Asking before the first read fixes it."""
+        return self._with_snapshot().snapshot
+
+    @property
+    def snapshot_age(self) -> float:
+        """The seconds by which a weak snapshot may trail the moment at which it was taken.
+
+        It is over 5 only in a partition, and always if the snapshot lacks this client's commits.
+        """
+        return self._with_snapshot().snapshot_age
+
+    def _with_snapshot(self) -> Conversation:
         if not self._conversation.snapshot and self._state == "open":
             self._ask(Request(get=Get()))
-        return self._conversation.snapshot
+        return self._conversation
 
     def get(self, id: str, content: bool = False) -> Entity | None:
         """The entity, or None if there is none."""

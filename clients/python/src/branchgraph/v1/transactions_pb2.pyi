@@ -7,11 +7,11 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "first_try", "generation", "own_last", "retries", "steady", "stretches", "strong"]
+    __slots__ = ["after", "at", "branch", "fresh_only", "generation", "own_last", "retries", "steady", "stretches", "strong"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
-    FIRST_TRY_FIELD_NUMBER: _ClassVar[int]
+    FRESH_ONLY_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
@@ -21,14 +21,14 @@ class Begin(_message.Message):
     after: int
     at: int
     branch: int
-    first_try: bool
+    fresh_only: bool
     generation: int
     own_last: int
     retries: int
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., first_try: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id"]
@@ -167,7 +167,7 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "id", "ids", "links", "links_version", "problem", "snapshot", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "id", "ids", "links", "links_version", "problem", "snapshot", "snapshot_age_millis", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
@@ -177,6 +177,7 @@ class Reply(_message.Message):
     LINKS_FIELD_NUMBER: _ClassVar[int]
     LINKS_VERSION_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_AGE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
     better_lane: int
@@ -189,8 +190,9 @@ class Reply(_message.Message):
     links_version: LinksVersion
     problem: _graph_pb2.Problem
     snapshot: int
+    snapshot_age_millis: int
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ["begin", "commit", "edits", "edits_seen", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]

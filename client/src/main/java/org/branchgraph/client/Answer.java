@@ -24,6 +24,7 @@ final class Answer {
 
   long id;
   long snapshot;
+  int snapshotAgeMillis;
   String betterNode = "";
   int betterLane;
   List<Stretch> stretches = List.of();

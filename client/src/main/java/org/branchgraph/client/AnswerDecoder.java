@@ -108,6 +108,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 9 << 3 | SIZED ->
             answer.stretches = with(answer.stretches, generated(Stretch.parser()));
         case 10 << 3 | NUMBER -> answer.betterLane = in.readUInt32();
+        case 12 << 3 | NUMBER -> answer.snapshotAgeMillis = in.readUInt32();
         case 11 << 3 | SIZED -> answer.linksVersion = generated(LinksVersion.parser());
         default -> in.skipField(tag);
       }

@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class Attempts {
 
   private final long deadline;
   private @Nullable Node failedNode;
+  private @Nullable FreshSearch search;
   private long startedAt = System.nanoTime();
   private int failures;
   private int slowFailures;
@@ -38,7 +40,7 @@ final class Attempts {
    * Whether to leave a silent node. When several seem silent, a slow line is the likelier cause.
    */
   boolean mayMove() {
-    return slowFailures < 2;
+    return slowFailures < 2 || (search != null && !search.isExhausted());
   }
 
   Node next(String hint) {
@@ -48,6 +50,9 @@ final class Attempts {
   /** With the lane of the hinted node to use, or 0 for any. */
   Node next(String hint, int lane) {
     startedAt = System.nanoTime();
+    if (search != null) {
+      return search.next();
+    }
     Node onLane = lane == 0 || failedNode != null ? null : lanes.onLane(hint, lane);
     if (onLane == null) {
       return nodes.choose(hint, failedNode);
@@ -58,11 +63,22 @@ final class Attempts {
 
   /** The deadline of an attempt that could be repeated: the first leaves time for other nodes. */
   long attemptDeadline() {
-    return isFirstOfSeveral() ? share(1, 4) : deadline;
+    return failures == 0 && search == null && nodes.hasSeveral() ? share(1, 4) : deadline;
   }
 
-  boolean isFirstOfSeveral() {
-    return failures == 0 && nodes.hasSeveral();
+  /** Whether a node besides the one just chosen might have a fresh snapshot. */
+  boolean wantsFresh() {
+    return search == null ? nodes.hasChoice() : !search.isExhausted();
+  }
+
+  /** Notes that the node is cut off from the replicas with these addresses. */
+  void cutOff(Node node, List<String> unreached) {
+    node.shun();
+    if (search == null) {
+      search = new FreshSearch(nodes, node, unreached);
+    } else {
+      search.cutOff(node);
+    }
   }
 
   /** The moment at which this share of the remaining time is over. */

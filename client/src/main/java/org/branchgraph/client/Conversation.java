@@ -39,6 +39,7 @@ final class Conversation {
   private long id;
   private boolean observed;
   private volatile long snapshot;
+  private volatile long snapshotAgeMillis;
 
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
     this.database = database;
@@ -50,6 +51,10 @@ final class Conversation {
   /** The stamp that it reads at, or 0 before the first reply. */
   long snapshot() {
     return snapshot;
+  }
+
+  long snapshotAgeMillis() {
+    return snapshotAgeMillis;
   }
 
   /** Reads of its branch, by way of a function that calls {@link #exchange}. */
@@ -160,7 +165,7 @@ final class Conversation {
       }
       boolean whole = first && last && edits.size() < 1000;
       if (first) {
-        begin.setOwnLast(route.ownLast()).setFirstTry(whole && attempts.isFirstOfSeveral());
+        begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
         request.setBegin(begin.setStretches(route.wantsStretches()));
       }
       if (request.hasCommit()) {
@@ -261,7 +266,10 @@ final class Conversation {
           ended();
           BranchgraphException error = BranchgraphException.of(answer.problem);
           ErrorCode code = error.code();
-          if (answer.problem.getOverloaded()
+          if (answer.problem.getCutOff()) {
+            attempts.cutOff(node, answer.problem.getUnreachedList());
+            retryOrFail(new NodeLostException(node.address(), "it is cut off"), true);
+          } else if (answer.problem.getOverloaded()
               && node.address().equals(route.nodeFor(firstEntity()))) {
             // Any other node would have to ask this one, or read from its store, and so deepen the
             // overload.
@@ -276,6 +284,7 @@ final class Conversation {
         }
         if (last) {
           snapshot = answer.snapshot != 0 ? answer.snapshot : snapshot;
+          snapshotAgeMillis = Math.max(snapshotAgeMillis, answer.snapshotAgeMillis);
           succeed(answer);
         } else {
           proceed();

@@ -118,6 +118,12 @@ final class Node {
     return current != null && current.isGreeted() && !current.isClosed() && !current.isSilent();
   }
 
+  /** Whether its connection has failed or fallen silent. One that is still being made has not. */
+  boolean isOutOfReach() {
+    Session current = session;
+    return current != null && (current.isClosed() || current.isSilent());
+  }
+
   /** Prefers other nodes for a while: this one answers, but may be cut off from the majority. */
   void shun() {
     shunnedUntil = System.nanoTime() + SHUN_TIME;

@@ -7,11 +7,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that the client may use, and the choice among them. */
 final class Nodes {
   static final String THREADS = "branchgraph-client";
+
+  private static final int OTHER_CANDIDATES = 8;
 
   private record OnLane(String address, int lane) {}
 
@@ -84,6 +87,17 @@ final class Nodes {
         place, unused -> new Node(this, address, lane, config, loops.get()));
   }
 
+  /** The named nodes that it may use, and a few others, which may reach what those hold. */
+  List<Node> candidates(List<String> addresses) {
+    return Stream.concat(
+            addresses.stream()
+                .filter(address -> !config.pinned() || byAddress.containsKey(address))
+                .map(this::named),
+            all.stream().limit(OTHER_CANDIDATES))
+        .distinct()
+        .toList();
+  }
+
   boolean hasAlternativeTo(Node failing) {
     return !closed
         && find(
@@ -91,6 +105,11 @@ final class Nodes {
                     !node.address().equals(failing.address())
                         && (node.isHealthy() || node.isResponsive()))
             != null;
+  }
+
+  /** Whether a node other than any one might be asked. */
+  boolean hasChoice() {
+    return hasSeveral() || !config.pinned();
   }
 
   boolean hasSeveral() {

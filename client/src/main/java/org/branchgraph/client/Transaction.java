@@ -1,6 +1,7 @@
 package org.branchgraph.client;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -227,6 +228,16 @@ public final class Transaction implements AutoCloseable {
       getMany(List.of(), false);
     }
     return conversation.snapshot();
+  }
+
+  /**
+   * By how much a weak snapshot may trail the moment at which it was taken. It is over 5 s only in
+   * a partition, and always if the snapshot lacks this client's own commits. Asking before the
+   * first read fixes the snapshot.
+   */
+  public Duration snapshotAge() {
+    snapshot();
+    return Duration.ofMillis(conversation.snapshotAgeMillis());
   }
 
   /**

@@ -20,6 +20,7 @@ final class Links implements Network {
   private final Traffic traffic;
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final Set<String> failed = ConcurrentHashMap.newKeySet();
+  private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
   private final Set<String> overflowing = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Listener listener;
 
@@ -31,6 +32,11 @@ final class Links implements Network {
   @Override
   public String self() {
     return transport.self();
+  }
+
+  @Override
+  public boolean reaches(String node) {
+    return !unreachable.contains(node);
   }
 
   @Override
@@ -60,12 +66,22 @@ final class Links implements Network {
     Connection connection = new Connection(transport::links, new Hello(traffic, node));
     connection.offer(new Hello(traffic, self()).toFrame(), traffic);
     long pauseMillis = failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0;
-    transport.dial(node, connection, pauseMillis, () -> closed(node, connection));
+    transport.dial(node, connection, pauseMillis, made -> dialled(node, connection, made));
     return connection;
+  }
+
+  private void dialled(String node, Connection connection, boolean made) {
+    if (made) {
+      unreachable.remove(node);
+    } else {
+      unreachable.add(node);
+      closed(node, connection);
+    }
   }
 
   /** A peer dials only when it has no connection, so an older one of ours is dead at its end. */
   void accepted(String node, Connection connection) {
+    unreachable.remove(node);
     Connection earlier = connections.putIfAbsent(node, connection);
     if (earlier != null
         && earlier.ageMillis() > CROSSED_DIALS_MILLIS

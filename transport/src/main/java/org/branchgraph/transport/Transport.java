@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Invariants;
@@ -126,7 +127,7 @@ public final class Transport implements Closeable {
     return Invariants.present(links.get(traffic), "links for all traffic");
   }
 
-  void dial(String node, Connection connection, long pauseMillis, Runnable refused) {
+  void dial(String node, Connection connection, long pauseMillis, Consumer<Boolean> made) {
     EventLoop loop = loops.next();
     // A slow name server must not hold up the loop, and with it every group's heartbeats.
     Runnable attempt =
@@ -135,9 +136,9 @@ public final class Transport implements Closeable {
                 .whenCompleteAsync(
                     (remote, malformed) -> {
                       if (malformed != null || remote.isUnresolved()) {
-                        refused.run();
+                        made.accept(false);
                       } else {
-                        connect(loop, remote, connection, refused);
+                        connect(loop, remote, connection, made);
                       }
                     },
                     loop);
@@ -150,7 +151,7 @@ public final class Transport implements Closeable {
   }
 
   private void connect(
-      EventLoop loop, InetSocketAddress remote, Connection connection, Runnable refused) {
+      EventLoop loop, InetSocketAddress remote, Connection connection, Consumer<Boolean> made) {
     new Bootstrap()
         .group(loop)
         .channel(EpollSocketChannel.class)
@@ -159,12 +160,7 @@ public final class Transport implements Closeable {
         .handler(pipeline(certificates.client(), () -> connection))
         // From the node's own address, so that a firewall can tell the nodes of one host apart.
         .connect(remote, new InetSocketAddress(address.getAddress(), 0))
-        .addListener(
-            connected -> {
-              if (!connected.isSuccess()) {
-                refused.run();
-              }
-            });
+        .addListener(connected -> made.accept(connected.isSuccess()));
   }
 
   private ChannelInitializer<Channel> pipeline(SslContext tls, Supplier<Connection> connection) {

@@ -11,6 +11,12 @@ public interface Network {
   /** Queues a frame, connecting if need be. Never blocks. */
   void send(String node, byte[] frame);
 
+  /**
+   * False while the last attempt to connect to the node has failed. Its kernel accepts a connection
+   * however busy it is, so this tells a node that is down or cut off from one that is slow.
+   */
+  boolean reaches(String node);
+
   void listen(Listener listener);
 
   /** Called on any thread; must not block. */

@@ -79,6 +79,11 @@ public final class Rpc {
     return network.self();
   }
 
+  /** See {@link Network#reaches}. */
+  public boolean reaches(String node) {
+    return network.reaches(node);
+  }
+
   public <Q extends MessageLite, R extends MessageLite> void serve(
       Method<Q, R> method, Handler<Q, R> handler) {
     Object earlier = services.put(method.id(), new Service<>(method, handler));

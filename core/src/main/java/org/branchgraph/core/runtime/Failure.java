@@ -28,7 +28,9 @@ public final class Failure extends RuntimeException {
     /** The request may or may not have taken effect. */
     NO_REPLY(ErrorCode.UNAVAILABLE),
     /** Nothing was done: too much is waiting already. */
-    OVERLOADED(ErrorCode.UNAVAILABLE);
+    OVERLOADED(ErrorCode.UNAVAILABLE),
+    /** Nothing was done: the network keeps this node from every replica that is fresh enough. */
+    CUT_OFF(ErrorCode.UNAVAILABLE);
 
     private final ErrorCode code;
 
@@ -70,6 +72,7 @@ public final class Failure extends RuntimeException {
         .setCode(kind.code)
         .setMessage(reason)
         .setOverloaded(kind == Kind.OVERLOADED)
+        .setCutOff(kind == Kind.CUT_OFF)
         .build();
   }
 }

@@ -91,7 +91,7 @@ final class Proposer {
 
   /** Issues nothing more at or below the stamp. One bad clock must not drag the shard along. */
   void advance(long stamp) {
-    if (stamp > now() + FUTURE_MAX) {
+    if (stamp > clock && stamp > wall.now() + FUTURE_MAX) {
       throw UNAVAILABLE.because("stamp " + stamp + " lies in the future; check the nodes' clocks");
     }
     clock = Math.max(clock, stamp);

@@ -23,6 +23,7 @@ public final class Replicas {
   }
 
   private final Rpc rpc;
+  private final Router router;
   private final Store store;
   private final Clock clock;
   private final long cacheBytes;
@@ -34,6 +35,7 @@ public final class Replicas {
       Rpc rpc, Store store, Clock clock, Router router, long cacheBytes, Listener listener) {
     this.cacheBytes = cacheBytes;
     this.rpc = rpc;
+    this.router = router;
     this.store = store;
     this.clock = clock;
     this.listener = listener;
@@ -107,6 +109,8 @@ public final class Replicas {
     if (replica.isReplaying()) {
       status.clearSafe();
     }
+    List<String> members = router.members(shard);
+    status.setCutOff(2 * members.stream().filter(rpc::reaches).count() <= members.size());
     return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
   }
 

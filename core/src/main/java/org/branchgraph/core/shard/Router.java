@@ -32,9 +32,6 @@ public final class Router {
   /** A leader not heard from for this long is looked for again before it is sent anything. */
   private static final long TRUST_NANOS = 500_000_000;
 
-  /** Longer than a failover takes. */
-  private static final long OUTAGE_NANOS = 3_000_000_000L;
-
   /** A handover is over in a few milliseconds; an election takes a second. */
   private static final long FIRST_PROBE_PERIOD_MILLIS = 6;
 
@@ -54,9 +51,6 @@ public final class Router {
     @Nullable Promise<Done> found;
 
     long searchUntilNanos;
-
-    /** When the first search began that has found no leader since. */
-    @Nullable Long missedSinceNanos;
 
     /** A follower's word on who leads, who may be too new a member for the catalog to list. */
     @Nullable String rumour;
@@ -131,7 +125,7 @@ public final class Router {
   /**
    * Calls one replica after another, this node's first, until one serves the call.
    *
-   * @param impatient gives up at once if the shard has long had no leader within reach
+   * @param impatient gives up once all have failed, unless the shard has a leader within reach
    */
   public <Q extends MessageLite, R extends MessageLite> R replicaCall(
       int shard, Method<Q, R> method, Q request, Deadline deadline, boolean impatient) {
@@ -151,8 +145,7 @@ public final class Router {
       if (leaderless) {
         search(shard, route, lane.deadline(PROBE_MILLIS));
       }
-      Long missedSince = route.missedSinceNanos;
-      if (impatient && missedSince != null && lane.nanos() - missedSince > OUTAGE_NANOS) {
+      if (leaderless && impatient) {
         throw unreachable(shard);
       }
       deadline.backOff(tries, leaderless || failure == null ? unreachable(shard) : failure);
@@ -248,9 +241,7 @@ public final class Router {
     }
     Promise<Done> found = new Promise<>();
     route.found = found;
-    if (route.missedSinceNanos == null) {
-      route.missedSinceNanos = lane.nanos();
-    }
+
     route.searchUntilNanos = wantedUntil.nanos();
     lane.start(
         () -> {
@@ -306,7 +297,7 @@ public final class Router {
     }
     route.leader = node;
     route.term = status.getTerm();
-    route.missedSinceNanos = null;
+
     route.heardNanos = lane.nanos();
     return true;
   }

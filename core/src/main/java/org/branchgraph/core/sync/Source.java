@@ -28,6 +28,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
@@ -60,9 +61,25 @@ final class Source {
       gateway.views().requirePast(request.getSince());
     }
     List<NamedSnapshot> goals = snapshots.latest(branches, deadline);
+    awaitClock(goals);
     // A fork made during the barrier should be among the stops.
     gateway.catalog().refresh(deadline);
     return Retries.update(gateway, deadline, update -> plan(update, request, goals));
+  }
+
+  /**
+   * A shard's stamps can run ahead of the clock, as after an election. A mirror never goes back, so
+   * the next branch of a name, on whatever shard, must not be sent at a lower stamp than this one.
+   */
+  private void awaitClock(List<NamedSnapshot> goals) {
+    CatalogView catalog = gateway.catalog().view();
+    long highest =
+        goals.stream()
+            .map(NamedSnapshot::getSnapshot)
+            .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
+            .mapToLong(Snapshot::getStamp)
+            .reduce(0, Math::max);
+    gateway.lane().sleep(Math.max(0, highest - gateway.clock().now()) / Stamps.MILLISECOND);
   }
 
   private SyncPlan plan(Catalog.Update update, PlanRequest request, List<NamedSnapshot> goals) {

@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.primitives.Ints;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
@@ -63,6 +64,7 @@ final class ClientTransaction {
       // Read afterwards: a rollback may end the transaction while the operation waits.
       over = operate(open, request, reply) || over;
       reply.setSnapshot(open.snapshot());
+      reply.setSnapshotAgeMillis(Ints.saturatedCast(open.snapshotAgeMillis()));
     } catch (RuntimeException failure) {
       over = true;
       throw failure;

@@ -1,10 +1,10 @@
 package org.branchgraph.core.transaction;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
@@ -23,13 +23,22 @@ final class Fallbacks {
   /** Asking all shards of a huge branch would make one failure cost nodes squared. */
   private static final int SHARDS_SAMPLED = 32;
 
+  private static final int NAMED_MAX = 16;
   private static final long POLL_MILLIS = 200;
   private static final long KEPT_MILLIS = 700;
+
+  /**
+   * What the replicas within reach offer.
+   *
+   * @param stamp the newest that they serve; 0 if there is none
+   * @param cutOff the network is why there is no newer one
+   */
+  record Offer(long stamp, boolean cutOff) {}
 
   private final Rpc rpc;
   private final Router router;
   private final Catalog catalog;
-  private final Map<Integer, Promise<Long>> recentPolls = new HashMap<>();
+  private final Map<Integer, Promise<Offer>> recentPolls = new LinkedHashMap<>();
 
   Fallbacks(Rpc rpc, Router router, Catalog catalog) {
     this.rpc = rpc;
@@ -37,51 +46,80 @@ final class Fallbacks {
     this.catalog = catalog;
   }
 
-  /** A stamp that serves the spans, and probably the rest of the layer; 0 if none does. */
-  long stampFor(int layer, List<Span> spans, Deadline deadline) {
+  /**
+   * Its stamp serves the spans, and probably the rest of the layer.
+   *
+   * @param recent if the spans' own shards are below this stamp, a cut elsewhere in the layer may
+   *     be what holds them back, through a prepare that cannot be decided
+   */
+  Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
     Set<Integer> needed = new LinkedHashSet<>();
     spans.forEach(
         span -> needed.add(catalog.view().shardAt(Keys.position(layer, span.getFrom())).getId()));
-    List<Promise<Long>> required = needed.stream().map(this::poll).toList();
-    List<Promise<Long>> sampled =
+    List<Promise<Offer>> required = needed.stream().map(this::poll).toList();
+    List<Promise<Offer>> sampled =
         catalog.view().shardsOf(layer).stream()
             .limit(SHARDS_SAMPLED)
             .map(Shard::getId)
             .map(this::poll)
             .toList();
     long stamp = Long.MAX_VALUE;
-    for (Promise<Long> safe : required) {
-      stamp = Math.min(stamp, safe.await(deadline, "a replica"));
+    boolean cutOff = false;
+    for (Promise<Offer> poll : required) {
+      Offer offer = poll.await(deadline, "a replica");
+      cutOff |= offer.cutOff();
+      stamp = Math.min(stamp, offer.stamp());
     }
-    for (Promise<Long> safe : sampled) {
-      long served = safe.await(deadline, "a replica");
-      stamp = served == 0 ? stamp : Math.min(stamp, served);
+    boolean heldBack = stamp < recent;
+    for (Promise<Offer> poll : sampled) {
+      Offer offer = poll.await(deadline, "a replica");
+      cutOff |= heldBack && offer.cutOff();
+      stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
     }
-    return stamp;
+    return new Offer(stamp, cutOff);
   }
 
-  private Promise<Long> poll(int shard) {
-    Promise<Long> poll = recentPolls.get(shard);
+  /** The client addresses of some replicas that were just wanted, and are out of reach. */
+  List<String> unreached() {
+    return recentPolls.keySet().stream()
+        .flatMap(shard -> router.members(shard).stream())
+        .filter(node -> !rpc.reaches(node))
+        .distinct()
+        .map(catalog.view()::clientAddress)
+        .filter(Objects::nonNull)
+        .limit(NAMED_MAX)
+        .toList();
+  }
+
+  private Promise<Offer> poll(int shard) {
+    Promise<Offer> poll = recentPolls.get(shard);
     if (poll == null) {
-      poll = rpc.lane().spawn(() -> bestSafeStamp(shard));
+      poll = rpc.lane().spawn(() -> ask(shard));
       recentPolls.put(shard, poll);
       rpc.lane().schedule(KEPT_MILLIS, () -> recentPolls.remove(shard));
     }
     return poll;
   }
 
-  private long bestSafeStamp(int shard) {
+  /** A replica that can be reached but does not answer is only slow, and proves no partition. */
+  private Offer ask(int shard) {
     Deadline deadline = rpc.lane().deadline(POLL_MILLIS);
-    List<Promise<ReplicaStatus>> replies = new ArrayList<>();
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    Map<String, Promise<ReplicaStatus>> replies = new LinkedHashMap<>();
     for (String node : router.members(shard)) {
-      replies.add(
-          router.send(
-              node, shard, ShardCalls.STATUS, StatusRequest.getDefaultInstance(), deadline));
+      replies.put(node, router.send(node, shard, ShardCalls.STATUS, request, deadline));
     }
     long best = 0;
-    for (Promise<ReplicaStatus> reply : replies) {
-      best = reply.settle() == null ? Math.max(best, reply.await().getSafe()) : best;
+    boolean cutOff = true;
+    for (Map.Entry<String, Promise<ReplicaStatus>> reply : replies.entrySet()) {
+      if (reply.getValue().settle() == null) {
+        ReplicaStatus status = reply.getValue().await();
+        best = Math.max(best, status.getSafe());
+        cutOff &= status.getCutOff();
+      } else {
+        cutOff &= !rpc.reaches(reply.getKey());
+      }
     }
-    return best;
+    return new Offer(best, cutOff);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.branchgraph.api.Committed;
+import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
@@ -96,11 +97,16 @@ public final class Session {
               gateway.admission.endRequest();
               Failure failure = done.failure();
               Reply.Builder reply =
-                  failure == null
-                      ? done.await()
-                      : Reply.newBuilder().setProblem(failure.toProblem());
+                  failure == null ? done.await() : Reply.newBuilder().setProblem(problem(failure));
               send(reply.setId(request.getId()).build());
             });
+  }
+
+  private Problem problem(Failure failure) {
+    Problem problem = failure.toProblem();
+    return problem.getCutOff()
+        ? problem.toBuilder().addAllUnreached(gateway.fallbacks.unreached()).build()
+        : problem;
   }
 
   private Reply.Builder serve(Request request) {

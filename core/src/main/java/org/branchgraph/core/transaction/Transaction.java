@@ -81,9 +81,9 @@ public final class Transaction {
       return new FixedSnapshot(gateway, branch, view);
     } else if (branch.getMirror()) {
       return new FixedSnapshot(gateway, branch, mirrorView(branch));
-    } else if (begin.getAfter() != 0) {
-      gateway.views().requirePast(begin.getAfter());
     }
+    gateway.views().requireIssued(branch, begin.getAfter(), deadline);
+    gateway.views().requireIssued(branch, begin.getOwnLast(), deadline);
     return begin.getStrong()
         ? new StrongSnapshot(layers, claim, after(), kind == Kind.SYSTEM).steady(begin.getSteady())
         : new WeakSnapshot(layers, begin);
@@ -107,6 +107,10 @@ public final class Transaction {
   /** The stamp that it reads at so far; 0 before the first read. */
   public long snapshot() {
     return snapshot.stamp();
+  }
+
+  long snapshotAgeMillis() {
+    return snapshot instanceof WeakSnapshot weak ? weak.ageMillis() : 0;
   }
 
   /** One page of live records for each span, with this transaction's own writes. */

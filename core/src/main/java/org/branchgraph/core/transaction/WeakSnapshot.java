@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CUT_OFF;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -21,8 +22,10 @@ import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A recent stamp that a nearby replica can serve. If no replica within reach can, it drops back to
- * one that they can, provided that nothing newer was read.
+ * A recent stamp that a nearby replica can serve, and that holds the client's own commits. If no
+ * replica within reach can, it drops back to one that they can, provided that nothing newer was
+ * read. It becomes stale, which is too old or without those commits, only if the network cuts this
+ * node off and the client has no other node to ask. Whatever is merely slow ends in a refusal.
  */
 final class WeakSnapshot implements Snapshot {
   /** An idle shard closes a stamp every second, and what it has closed is all that there is. */
@@ -31,11 +34,14 @@ final class WeakSnapshot implements Snapshot {
   /** An idle shard's old stamp would hide what busier ones have committed since. */
   private static final long LAG_ON_MANY_SHARDS = 50 * Stamps.MILLISECOND;
 
-  /** Long enough for a failover, after which the client's own commits can be read again. */
-  private static final long PATIENCE_MILLIS = 3000;
+  /** The promised 5 s, less the 3 s by which a commit's stamp may be ahead of the clock. */
+  private static final long LAG_MAX = 2 * Stamps.SECOND;
 
-  /** An idle shard's second, and the time for which its followers' answers are kept. */
-  private static final long KEEPING_UP = 2 * Stamps.SECOND;
+  /** The least age that a stale snapshot reports, so that one comparison tells the client. */
+  private static final long STALE_AGE_MILLIS = 5001;
+
+  /** After this long, a read that waits looks for an older stamp. It decides only how soon. */
+  private static final long TRY_MILLIS = 3000;
 
   /** Looking ahead only saves work, so it does not wait for a failover. */
   private static final long LOOK_AHEAD_MILLIS = 100;
@@ -43,7 +49,8 @@ final class WeakSnapshot implements Snapshot {
   private final BranchReader layers;
   private final Gateway gateway;
   private final long ownLast;
-  private final boolean firstTry;
+  private final boolean freshOnly;
+  private long takenAt;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
 
@@ -51,13 +58,15 @@ final class WeakSnapshot implements Snapshot {
   private long lowest;
 
   private boolean droppedBack;
+  private boolean stale;
+  private long ageMillis;
   private boolean behindFence;
 
   WeakSnapshot(BranchReader layers, Begin begin) {
     this.layers = layers;
     gateway = layers.gateway();
     ownLast = begin.getOwnLast();
-    firstTry = begin.getFirstTry();
+    freshOnly = begin.getFreshOnly();
     lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
   }
 
@@ -125,11 +134,8 @@ final class WeakSnapshot implements Snapshot {
   private ReadReply readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
     ReadRequest.Builder request = layers.own(stamp, spans, limit, content);
     ReadReply reply = null;
-    long given = deadline.millisLeft();
-    boolean tooShort = firstTry && stamp == 0 && given < 2 * PATIENCE_MILLIS;
-    Deadline firstPatience = deadline.within(Math.min(PATIENCE_MILLIS, given / 2));
     for (int tries = 0; reply == null; tries++) {
-      long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
+      long patience = Math.min(TRY_MILLIS, deadline.millisLeft() / 2);
       try {
         reply = ask(request, deadline.within(patience));
       } catch (Failure failure) {
@@ -138,16 +144,10 @@ final class WeakSnapshot implements Snapshot {
         } else if (!failure.isTransient()) {
           throw failure;
         }
-        long served = gateway.fallbacks.stampFor(layers.branch().getId(), spans, deadline);
-        // A failure that comes early tells of an outage. A late one may be only a stall.
-        boolean stalled =
-            tooShort && deadline.millisLeft() < given * 3 / 4 && gateway.catalog().isInReach();
-        // Only the leader is out of reach: a follower that keeps up will soon be fresh enough.
-        boolean catchingUp =
-            (tooShort || firstPatience.millisLeft() > Deadline.LONGEST_PAUSE_MILLIS)
-                && served > gateway.clock().now() - KEEPING_UP;
-        if (!dropBack(served, stalled || catchingUp ? Math.max(lowest, ownLast) : lowest)) {
-          deadline.backOff(tries + Byte.SIZE, failure);
+        long recent = gateway.clock().now() - LAG_MAX;
+        if (!dropBack(
+            gateway.fallbacks.offerFor(layers.branch().getId(), spans, recent, deadline))) {
+          deadline.backOff(tries, failure);
         }
       }
     }
@@ -161,6 +161,11 @@ final class WeakSnapshot implements Snapshot {
   }
 
   private ReadReply ask(ReadRequest.Builder request, Deadline deadline) {
+    if (stamp == 0) {
+      // Until then its clock is as old as its disk, and would pass a stale stamp as recent.
+      gateway.clock().requireAgreed();
+      takenAt = gateway.clock().now();
+    }
     long beforeMerge = layers.branch().getReadableUntil();
     if (stamp == 0
         && beforeMerge != 0
@@ -172,12 +177,12 @@ final class WeakSnapshot implements Snapshot {
       behindFence |= stamp < gateway.transactions().floor();
     } else if (stamp == 0) {
       oldest = freshEnough();
-      // Without the time, it cannot tell where the fences before its restart were.
-      behindFence |= !gateway.clock().isAgreed();
+
       request.setFreshness(Freshness.RECENT).setStamp(oldest);
       ReadReply reply = gateway.reader().readLayerIfReachable(request.build(), deadline);
       stamp = reply.getStamp();
       oldest = stamp;
+      noteAge();
       if (reply.getValidUntil() >= stamp) {
         return reply;
       }
@@ -195,16 +200,33 @@ final class WeakSnapshot implements Snapshot {
     return Math.max(Math.max(recent, lowest), Math.max(ownLast, gateway.transactions().floor()));
   }
 
-  private boolean dropBack(long served, long floor) {
-    long fallback = Math.max(served, firstStamp(layers.branch()));
-    if (served == 0 || fallback < floor || (stamp != 0 && fallback >= stamp)) {
+  private boolean dropBack(Fallbacks.Offer offer) {
+    long fallback = Math.max(offer.stamp(), firstStamp(layers.branch()));
+    boolean usable = offer.stamp() != 0 && fallback >= lowest && (stamp == 0 || fallback < stamp);
+    boolean fresh = takenAt != 0 && fallback >= Math.max(ownLast, takenAt - LAG_MAX);
+    boolean fenced = takenAt == 0 || fallback < gateway.transactions().floor();
+    if (offer.cutOff() && freshOnly && !(usable && fresh && !fenced)) {
+      throw CUT_OFF.because("this node is cut off from every replica that is fresh enough");
+    } else if (!usable || !(offer.cutOff() || (fresh && !fenced))) {
       return false;
     }
     droppedBack = true;
+    stale |= !fresh;
+    behindFence |= fenced;
     stamp = fallback;
     oldest = fallback;
-    behindFence |= fallback < gateway.transactions().floor();
+    noteAge();
     return true;
+  }
+
+  private void noteAge() {
+    long millis = (takenAt - stamp) / Stamps.MILLISECOND;
+    ageMillis = takenAt == 0 ? Long.MAX_VALUE : Math.max(millis, stale ? STALE_AGE_MILLIS : 0);
+  }
+
+  /** By how much it may trail the moment at which it was taken. */
+  long ageMillis() {
+    return ageMillis;
   }
 
   @Override

@@ -57,7 +57,7 @@ public final class ViewReader {
     return layers.read(request, deadline, false);
   }
 
-  /** As {@link #readLayer}, but does not wait for a shard that has long been out of reach. */
+  /** As {@link #readLayer}, but does not wait for a shard to find a leader. */
   public ReadReply readLayerIfReachable(ReadRequest request, Deadline deadline) {
     return layers.read(request, deadline, true);
   }

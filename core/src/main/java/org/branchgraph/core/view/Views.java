@@ -122,6 +122,17 @@ public final class Views {
     return View.of(catalog.view(), branch, stamp, pinned);
   }
 
+  /**
+   * For the stamp of an earlier commit. Reading at a stamp moves a shard's clock there, so one that
+   * is well ahead of this node's clock counts only if the branch's shards have come that far.
+   */
+  public void requireIssued(Branch branch, long stamp, Deadline deadline) {
+    if (stamp < 0
+        || (stamp > clock.now() + FUTURE_MAX && stamp > latest(branch, deadline).stamp())) {
+      requirePast(stamp);
+    }
+  }
+
   public void requirePast(long stamp) {
     if (stamp > clock.now() + FUTURE_MAX) {
       clock.requireAgreed();

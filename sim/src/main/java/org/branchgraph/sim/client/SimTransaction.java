@@ -37,6 +37,7 @@ public final class SimTransaction implements Edits {
   private boolean edited;
   private boolean over;
   private long snapshot;
+  private long snapshotAgeMillis;
 
   SimTransaction(SimClient client, Begin.Builder begin) {
     this.client = client;
@@ -60,6 +61,11 @@ public final class SimTransaction implements Edits {
       send(Request.newBuilder().setGet(Get.getDefaultInstance()));
     }
     return snapshot;
+  }
+
+  /** By how much a weak snapshot may trail, as of the last read. */
+  public long snapshotAgeMillis() {
+    return snapshotAgeMillis;
   }
 
   /** With its content. */
@@ -202,6 +208,7 @@ public final class SimTransaction implements Edits {
       over = true;
     } else {
       snapshot = reply.getSnapshot();
+      snapshotAgeMillis = reply.getSnapshotAgeMillis();
     }
     return reply;
   }

@@ -85,6 +85,10 @@ public final class SimNetwork {
     return cuts.isEmpty() || from.equals(to) || !cuts.contains(new Wire(from, to));
   }
 
+  boolean connects(String from, String to) {
+    return reaches(from, to) && reaches(to, from) && processAt(to) != null;
+  }
+
   /** Runs the action when a message between these hosts would arrive, unless it is lost. */
   public void carry(String from, String to, Runnable arrival) {
     if (reaches(from, to) && !world.chance(lossChance)) {

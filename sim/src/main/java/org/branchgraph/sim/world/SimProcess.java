@@ -62,6 +62,11 @@ public final class SimProcess implements Network {
   }
 
   @Override
+  public boolean reaches(String node) {
+    return host.world().network().connects(self(), node);
+  }
+
+  @Override
   public void listen(Listener listener) {
     this.listener = listener;
   }

@@ -58,10 +58,10 @@ class AvailabilityTest {
           stage.drop(2, DECIDE, stage.leftShard);
           SimTransaction writer = main.weak();
           setBoth(stage, writer, 1);
-          Begin.Builder firstTry = Begin.newBuilder().setOwnLast(writer.commit()).setFirstTry(true);
+          Begin.Builder fresh = Begin.newBuilder().setOwnLast(writer.commit()).setFreshOnly(true);
 
-          assertThat(codeOf(() -> main.begin(firstTry).get(stage.left))).isEqualTo(UNAVAILABLE);
-          assertThat(stage.via(1).begin(firstTry).number(stage.left, "level")).isEqualTo(1);
+          assertThat(codeOf(() -> main.begin(fresh).get(stage.left))).isEqualTo(UNAVAILABLE);
+          assertThat(stage.via(1).begin(fresh).number(stage.left, "level")).isEqualTo(1);
         });
   }
 
@@ -94,8 +94,8 @@ class AvailabilityTest {
 
           SimBranch hasty = stage.cluster.client(stage.node(2)).withTimeout(160).branch(stage.main);
           long ahead = stage.commitAbove(writer.latestStamp() + 2 * Stamps.SECOND, stage.right, 0);
-          Begin.Builder firstTry = Begin.newBuilder().setOwnLast(ahead).setFirstTry(true);
-          assertThat(codeOf(() -> hasty.begin(firstTry).get(stage.left))).isEqualTo(UNAVAILABLE);
+          Begin.Builder fresh = Begin.newBuilder().setOwnLast(ahead).setFreshOnly(true);
+          assertThat(codeOf(() -> hasty.begin(fresh).get(stage.left))).isEqualTo(UNAVAILABLE);
         });
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,8 +24,7 @@ class LongEntityTest {
         stage -> {
           Set<String> keys = new TreeSet<>();
           edit(stage, keys, LINKS, 0);
-          stage.node(0).pause();
-          stage.node(1).pause();
+          stage.cluster.isolate(List.of(stage.node(FOLLOWER)));
           requireLinks(stage, stage.via(FOLLOWER).weak(), keys);
           requireLinks(stage, stage.via(FOLLOWER).weak(), keys);
 

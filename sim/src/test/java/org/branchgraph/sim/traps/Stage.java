@@ -5,12 +5,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.branchgraph.api.Begin;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -132,7 +135,15 @@ final class Stage {
 
   /** Sets a level in a commit above the stamp, which takes the entity's shard there too. */
   long commitAbove(long stamp, String id, long level) {
-    SimTransaction tx = via(2).begin(Begin.newBuilder().setOwnLast(stamp));
+    int shard = cluster.shardOf(main, id).getId();
+    Router router = node(2).gateway().router();
+    Upkeep close = Upkeep.newBuilder().setClose(stamp).build();
+    Lane lane = router.lane();
+    world
+        .lane()
+        .on(lane, () -> router.leaderCall(shard, ShardCalls.UPKEEP, close, lane.deadline(5000)))
+        .await();
+    SimTransaction tx = via(2).weak();
     tx.set(id, Map.of("level", level));
     return tx.commit();
   }
