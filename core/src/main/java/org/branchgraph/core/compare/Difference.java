@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.LinkChange;
@@ -37,13 +38,21 @@ public final class Difference {
   }
 
   public Slice page(Span span, int limit, Deadline deadline) {
-    ChangePage changes = delta.page(span, limit, deadline);
+    return of(delta.page(span, limit, deadline), deadline);
+  }
+
+  /** For a page of the views' changes, of which it takes those in what entities own. */
+  public Slice of(ChangePage changes, Deadline deadline) {
     Map<String, List<Change>> bodies = new LinkedHashMap<>();
     List<Change> links = new ArrayList<>();
     for (Change change : changes.list()) {
       if (change.part() == Part.OUT) {
-        links.add(change);
-      } else {
+        ByteString before = Nans.canonicalLink(change.before());
+        ByteString after = Nans.canonicalLink(change.after());
+        if (!Objects.equals(before, after)) {
+          links.add(new Change(change.key(), before, after));
+        }
+      } else if (change.part().isBody()) {
         bodies.computeIfAbsent(Keys.entity(change.key()), id -> new ArrayList<>()).add(change);
       }
     }

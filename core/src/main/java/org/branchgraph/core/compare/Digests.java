@@ -36,7 +36,8 @@ final class Digests {
 
   /** Being kept says how long an entity stays, and nothing about the graph. */
   private static ByteString hashed(EntityState state) {
-    return (state.getKept() ? state.toBuilder().clearKept().build() : state).toByteString();
+    return Nans.canonical(state.getKept() ? state.toBuilder().clearKept().build() : state)
+        .toByteString();
   }
 
   private static int growth(Change change) {

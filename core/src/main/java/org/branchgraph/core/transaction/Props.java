@@ -46,7 +46,14 @@ final class Props {
     if (!value.hasInteger() && !value.hasReal()) {
       throw INVALID_ARGUMENT.because(subject + " is no number, so nothing can be added to it");
     } else if (value.hasReal() || amount.getValue().hasReal()) {
-      return Value.newBuilder().setReal(asReal(value) + asReal(amount.getValue())).build();
+      double present = asReal(value);
+      double added = asReal(amount.getValue());
+      if (Double.isInfinite(present + added)
+          && Double.isFinite(present)
+          && Double.isFinite(added)) {
+        throw INVALID_ARGUMENT.because(subject + " would not fit in a double");
+      }
+      return Value.newBuilder().setReal(present + added).build();
     }
     try {
       long sum = Math.addExact(value.getInteger(), amount.getValue().getInteger());
