@@ -63,8 +63,8 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
       long since = held.getOrDefault(layer.id(), 0L);
       if (since < layer.stamp()) {
         Side newer =
-            (spans, content) -> {
-              ReadRequest request = layer.request(spans, 0, content).setSince(since).build();
+            (spans, limit, content) -> {
+              ReadRequest request = layer.request(spans, limit, content).setSince(since).build();
               return gateway.reader().readLayer(request, deadline.get()).getPagesList();
             };
         newer.forEach(all, false, markers::addAll);

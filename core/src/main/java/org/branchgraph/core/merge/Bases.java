@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
@@ -33,6 +34,9 @@ record Bases(List<Side> all) {
 
   /** Neither a hash nor a link's props. */
   static final ByteString UNCLEAR_BYTES = ByteString.fromHex("ff");
+
+  /** A flag has no third value, so this stands for it, under the name that no prop can have. */
+  static final Prop UNCLEAR_KEPT = Prop.newBuilder().setValue(UNCLEAR_VALUE).build();
 
   /** Those of the entities that exist in none. */
   Set<String> missing(Collection<String> ids) {
@@ -107,6 +111,9 @@ record Bases(List<Side> all) {
       each.add(state == null ? EntityState.newBuilder().setType(UNCLEAR_TEXT).build() : state);
     }
     EntityState.Builder joint = each.getFirst().toBuilder().clearProps();
+    if (!agree(Lists.transform(each, EntityState::getKept))) {
+      joint.addProps(UNCLEAR_KEPT);
+    }
     if (!agree(Lists.transform(each, EntityState::getType))) {
       joint.setType(UNCLEAR_TEXT);
     }

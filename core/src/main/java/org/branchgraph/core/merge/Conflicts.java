@@ -45,8 +45,17 @@ final class Conflicts {
             deletedInSource ? otherSide : "deleted"));
   }
 
+  /** Each side reaches the entity, but only by links that the other has removed. */
+  void unreachable(String id) {
+    add("unreachable", id, "", List.of("", "reached", "reached"));
+  }
+
   void type(String id, List<EntityState> sides) {
     add("type", id, "", Lists.transform(sides, EntityState::getType));
+  }
+
+  void kept(String id, List<String> sides) {
+    add("kept", id, "", sides);
   }
 
   void prop(String id, String name, List<Value> sides) {

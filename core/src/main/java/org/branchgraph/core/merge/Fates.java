@@ -22,7 +22,7 @@ final class Fates {
   private static final int REMEMBERED_MAX = 20_000;
 
   enum Fate {
-    /** Neither side has deleted it, or both have. */
+    /** Both sides lack it, or neither has deleted it. The source's collector does not count. */
     UNDISPUTED,
     /** The source has deleted it, and it goes with all its links. */
     DELETED,
@@ -31,7 +31,9 @@ final class Fates {
     /** The target has deleted it, and it stays away. */
     ABSENT,
     /** The target has deleted it, but it comes back with the source's links. */
-    REVIVED;
+    REVIVED,
+    /** The target's collector has removed it, and it comes back if {@link Recovery} needs it. */
+    COLLECTED;
 
     boolean isGone() {
       return this == DELETED || this == ABSENT;
@@ -42,9 +44,10 @@ final class Fates {
    * A fate, and what the side that has not deleted the entity has done to it.
    *
    * @param link the outgoing key of the first link that it has added, if any
+   * @param sweptAt when it was collected, or 0
    */
-  record Verdict(Fate fate, boolean changed, @Nullable ByteString link) {
-    static final Verdict UNDISPUTED = new Verdict(Fate.UNDISPUTED, false, null);
+  record Verdict(Fate fate, boolean changed, @Nullable ByteString link, long sweptAt) {
+    static final Verdict UNDISPUTED = new Verdict(Fate.UNDISPUTED, false, null, 0);
 
     boolean isConflict() {
       return changed || link != null;
@@ -96,14 +99,30 @@ final class Fates {
     return verdicts;
   }
 
-  /** The verdicts on those that one side has deleted. */
+  /** The verdicts on those that one side has deleted, or that the target has collected. */
   Map<String, Verdict> judge(List<Bodies> all) {
-    List<Bodies> deleted = all.stream().filter(Bodies::isDeletedByOne).toList();
+    Map<String, Long> bySourceSweep =
+        sides
+            .sourceSweeps()
+            .entities(ids(all, each -> each.isDeletedByOne() && each.source() == null));
+    Map<String, Long> byTargetSweep =
+        sides
+            .targetSweeps()
+            .entities(ids(all, each -> each.source() != null && each.target() == null));
+    List<Bodies> deleted =
+        all.stream()
+            .filter(Bodies::isDeletedByOne)
+            .filter(
+                each ->
+                    !bySourceSweep.containsKey(each.id()) && !byTargetSweep.containsKey(each.id()))
+            .toList();
     boolean sourceWins = sides.sourceWins();
     Map<String, ByteString> linked = new HashMap<>();
     findNewLinks(sides.target(), !sourceWins, deleted, each -> each.source() == null, linked);
     findNewLinks(sides.source(), sourceWins, deleted, each -> each.target() == null, linked);
-    Map<String, Verdict> verdicts = new HashMap<>();
+    Map<String, Verdict> verdicts = new LinkedHashMap<>();
+    byTargetSweep.forEach(
+        (id, stamp) -> verdicts.put(id, new Verdict(Fate.COLLECTED, false, null, stamp)));
     for (Bodies each : deleted) {
       boolean bySource = each.source() == null;
       boolean changed = !Objects.equals(each.base(), bySource ? each.target() : each.source());
@@ -114,14 +133,17 @@ final class Fates {
       } else {
         fate = conflict && sourceWins ? Fate.REVIVED : Fate.ABSENT;
       }
-      Verdict verdict = new Verdict(fate, changed, linked.get(each.id()));
-      verdicts.put(each.id(), verdict);
-      recent.putLast(each.id(), verdict);
-      if (recent.size() > REMEMBERED_MAX) {
-        recent.pollFirstEntry();
-      }
+      verdicts.put(each.id(), new Verdict(fate, changed, linked.get(each.id()), 0));
+    }
+    verdicts.forEach(recent::putLast);
+    while (recent.size() > REMEMBERED_MAX) {
+      recent.pollFirstEntry();
     }
     return verdicts;
+  }
+
+  private static List<String> ids(List<Bodies> entities, Predicate<Bodies> which) {
+    return entities.stream().filter(which).map(Bodies::id).toList();
   }
 
   /** A link with other props is a conflict of its own, so it counts only on the side that wins. */
@@ -133,7 +155,7 @@ final class Fates {
       Map<String, ByteString> first) {
     sides.forEachLink(
         side,
-        entities.stream().filter(which).map(Bodies::id).toList(),
+        Sides.links(ids(entities, which)),
         links ->
             links.stream()
                 .filter(link -> link.inBase() == null || (wins && !link.isUnchanged()))

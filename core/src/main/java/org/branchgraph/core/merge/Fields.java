@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Merges single values: a type, a prop, content or a link. One that only the source has changed is
  * taken over, and one that both have changed, differently, is a conflict.
  */
-record Fields(boolean sourceWins, Conflicts conflicts, Outcome outcome) {
+record Fields(boolean sourceWins, Conflicts conflicts, Edits edits) {
   /** Whether the target takes the source's value, given those of the base, source and target. */
   boolean takes(ByteString key, List<? extends @Nullable Object> sides, Runnable conflict) {
     if (Objects.equals(sides.get(1), sides.get(0))) {
@@ -32,7 +33,7 @@ record Fields(boolean sourceWins, Conflicts conflicts, Outcome outcome) {
     if (differ) {
       conflict.run();
     }
-    outcome.keep(key);
+    edits.keep(key);
     return differ && sourceWins;
   }
 
@@ -49,7 +50,7 @@ record Fields(boolean sourceWins, Conflicts conflicts, Outcome outcome) {
       ByteString key = Keys.prop(id, name);
       if (takes(key, values, () -> conflicts.prop(id, name, values))) {
         merged.add(Prop.newBuilder().setName(name).setValue(values.get(1)).build());
-        outcome.write(Records.of(key, values.get(1)));
+        edits.write(Records.of(key, values.get(1)));
       }
     }
     // If both sides created it there is no type to fall back on, not even the empty one.
@@ -61,9 +62,28 @@ record Fields(boolean sourceWins, Conflicts conflicts, Outcome outcome) {
             Arrays.asList(baseType, type, theirs.getType()),
             () -> conflicts.type(id, sides));
     if (retyped) {
-      outcome.write(Records.header(id, type, merged));
+      edits.write(Records.header(id, type, merged));
     }
     return retyped || merged.size() > theirs.getPropsCount();
+  }
+
+  /** Writes whether the entity is kept, if the target takes that, and says whether it does. */
+  boolean mergeKept(EntityChange change, EntityState theirs) {
+    String id = change.getId();
+    List<String> sides =
+        Stream.of(change.getBefore(), change.getAfter(), theirs).map(Fields::kept).toList();
+    boolean takes = takes(Keys.kept(id), sides, () -> conflicts.kept(id, sides));
+    if (takes) {
+      edits.write(Records.kept(id, change.getAfter().getKept()));
+    }
+    return takes;
+  }
+
+  private static String kept(EntityState state) {
+    if (state.getPropsList().contains(Bases.UNCLEAR_KEPT)) {
+      return Bases.UNCLEAR_TEXT;
+    }
+    return state.getKept() ? "kept" : "released";
   }
 
   boolean takesContent(EntityChange change, EntityState theirs) {

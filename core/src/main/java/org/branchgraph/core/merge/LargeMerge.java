@@ -2,6 +2,7 @@ package org.branchgraph.core.merge;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.MergeProgress;
@@ -35,7 +36,6 @@ final class LargeMerge {
 
   private static final int CATCH_UPS_MAX = 5;
   private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
-  private static final int CHANGES_PER_PAGE = 2500;
 
   private final Driver driver;
   private final Gateway gateway;
@@ -114,6 +114,7 @@ final class LargeMerge {
             request,
             source.snapshot(),
             Side.of(gateway, target, driver::step),
+            () -> target,
             driver::step);
     driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
     Spool spool = new Spool(driver, SmallMerge.recordsMax(request));
@@ -125,7 +126,7 @@ final class LargeMerge {
       return merge;
     }
     long settledAt = spool.flush();
-    if (!catchUp(spool)) {
+    if (!catchUp(merge, spool)) {
       return null;
     }
     landing.commit(result, settledAt);
@@ -136,7 +137,8 @@ final class LargeMerge {
     return new Outcome() {
       @Override
       public void write(Version version) {
-        if (merge.isWanted()) {
+        // A dry run reads back its links too.
+        if (merge.isWanted() || (!merge.isStopped() && version.getContent().isEmpty())) {
           outcome.write(version);
         }
       }
@@ -147,39 +149,37 @@ final class LargeMerge {
           outcome.keep(key);
         }
       }
+
+      @Override
+      public Side written() {
+        return outcome.written();
+      }
     };
   }
 
   /** Leaves the target frozen, and says whether the outcome holds for all of its commits. */
-  private boolean catchUp(Spool spool) {
+  private boolean catchUp(Merge merge, Spool spool) {
     for (int rounds = 0;
         rounds < CATCH_UPS_MAX && gateway.clock().now() - checked > CAUGHT_UP;
         rounds++) {
-      if (!holdsUntil(landing.latest(), spool)) {
+      if (!holdsUntil(landing.latest(), merge, spool)) {
         return false;
       }
     }
     landing.freeze();
-    return holdsUntil(landing.latest(), spool);
+    return holdsUntil(landing.latest(), merge, spool);
   }
 
-  private boolean holdsUntil(long stamp, Spool spool) {
-    Delta delta = new Delta(gateway, targetAt(checked), targetAt(stamp), Ancestry::isMerged);
-    boolean holds = readingTarget(() -> !bearsOn(delta, spool));
+  private boolean holdsUntil(long stamp, Merge merge, Spool spool) {
+    View later = targetAt(stamp);
+    Delta delta = new Delta(gateway, targetAt(checked), later, Ancestry::isMerged);
+    Predicate<ChangePage> bears =
+        page ->
+            spool.touches(page.list().stream().flatMap(LargeMerge::affected).distinct().toList())
+                || merge.cutsOffWith(page, later, spool);
+    boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));
     checked = stamp;
     return holds;
-  }
-
-  private boolean bearsOn(Delta delta, Spool spool) {
-    for (ByteString from = Spans.all().getFrom(); !from.isEmpty(); ) {
-      ChangePage page =
-          delta.page(Spans.between(from, Spans.all().getTo()), CHANGES_PER_PAGE, driver.step());
-      if (spool.touches(page.list().stream().flatMap(LargeMerge::affected).distinct().toList())) {
-        return true;
-      }
-      from = page.resume();
-    }
-    return false;
   }
 
   /** A header bears on all of its entity's records, and each of them on the header. */

@@ -1,19 +1,28 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
@@ -36,23 +45,32 @@ final class Merge {
   private final Snapshot from;
   private final Supplier<Deadline> deadline;
   private final Side target;
+  private final Supplier<View> targetRead;
   private final Conflicts conflicts = new Conflicts();
   private boolean sourceHasCommits;
   private int basesCount = 1;
   private long hashesDone;
   private @Nullable MergeResult earlier;
 
-  /** Each read may take until the next deadline that is supplied. */
+  /** Set if the merge removes a link or releases an entity. */
+  private @Nullable Sides cutting;
+
+  /**
+   * @param targetRead the snapshot at which the target has been read so far
+   * @param deadline each read may take until the next that is supplied
+   */
   Merge(
       Gateway gateway,
       MergeRequest request,
       Snapshot from,
       Side target,
+      Supplier<View> targetRead,
       Supplier<Deadline> deadline) {
     this.gateway = gateway;
     this.request = request;
     this.from = from;
     this.target = target;
+    this.targetRead = targetRead;
     this.deadline = deadline;
   }
 
@@ -104,7 +122,7 @@ final class Merge {
             ? List.of(Delta.common(source, into))
             : new MergeBase(ancestry, gateway.catalog().refresh(deadline.get()))
                 .find(offered, held);
-    ThreeWay threeWay = compare(source, bases, fibers, outcome);
+    Edits edits = compare(source, bases, fibers, outcome);
     // Commits that cancel out count too, since another branch may have taken only the first.
     sourceHasCommits = sourceHasCommits || (isWanted() && !ancestry.addsNothing(source, held));
     List<Snapshot> read = new ArrayList<>(List.of(from));
@@ -115,7 +133,7 @@ final class Merge {
 
     MergeResult.Builder result = conflicts.result();
     if (!isStopped()) {
-      result.setEntities(threeWay.entities()).setLinks(threeWay.links());
+      result.setEntities(edits.entities()).setLinks(edits.links());
     }
     if (marks()) {
       offered.forEach(
@@ -131,31 +149,103 @@ final class Merge {
     return result.build();
   }
 
-  private ThreeWay compare(View source, List<View> views, int fibers, Outcome outcome) {
-    basesCount = views.size();
-    Bases bases = new Bases(views.stream().map(this::side).toList());
-    Sides sides = new Sides(bases, side(source), target, request.getPrefer());
-    ThreeWay threeWay = new ThreeWay(sides, conflicts, outcome);
-    for (int i = 0; i < views.size(); i++) {
-      int base = i;
-      Difference difference = new Difference(gateway, views.get(base), source);
-      Parallel.forEach(
-          gateway.lane(),
-          Slices.of(fibers),
-          fibers,
-          span ->
-              page(difference, span, changes -> threeWay.decide(bases.sinceAll(base, changes))));
+  /** Whether the target's later changes, together with the outcome, cut off what both reach. */
+  boolean cutsOffWith(ChangePage changes, View later, Outcome outcome) {
+    if (cutting == null) {
+      return false;
     }
-    return threeWay;
+    try (Memory memory = new Memory(gateway.traversalMemory())) {
+      Cuts cuts = new Cuts(cutting.withTarget(side(later)), outcome.written(), memory);
+      cuts.follow(changes);
+      return !cuts.lost().isEmpty();
+    }
   }
 
-  private void page(Difference difference, Span whole, Consumer<Difference.Slice> decide) {
+  /** Each is read when it is wanted. */
+  static Stream<ChangePage> pages(Delta delta, Supplier<Deadline> deadline) {
+    Function<ByteString, ChangePage> from =
+        key ->
+            delta.page(Spans.between(key, Spans.all().getTo()), PAGE_RECORDS_MAX, deadline.get());
+    return Stream.iterate(
+        from.apply(Spans.all().getFrom()),
+        Objects::nonNull,
+        page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
+  }
+
+  private Edits compare(View source, List<View> views, int fibers, Outcome outcome) {
+    basesCount = views.size();
+    Bases bases = new Bases(views.stream().map(this::side).toList());
+    Sides sides =
+        new Sides(
+            bases,
+            side(source),
+            target,
+            new Sweeps(Side.stored(gateway, () -> source, deadline)),
+            new Sweeps(Side.stored(gateway, targetRead, deadline)),
+            request.getPrefer());
+    Edits edits = new Edits(outcome);
+    try (Memory memory = new Memory(gateway.traversalMemory())) {
+      long retention = gateway.catalog().view().retention();
+      ThreeWay threeWay = new ThreeWay(sides, conflicts, edits, memory, retention);
+      for (int i = 0; i < views.size(); i++) {
+        int base = i;
+        Parallel.forEach(
+            gateway.lane(),
+            Slices.of(fibers),
+            fibers,
+            span ->
+                page(
+                    views.get(base),
+                    source,
+                    span,
+                    (changes, swept) -> {
+                      threeWay.decide(bases.sinceAll(base, changes));
+                      threeWay.noteSweeps(swept);
+                    }));
+      }
+      threeWay.recover(List.of());
+      if (edits.cuts() > 0 && !isStopped()) {
+        cutting = sides;
+        settleCuts(sides, views.getFirst(), threeWay, edits, outcome);
+      }
+    }
+    return edits;
+  }
+
+  private void settleCuts(Sides sides, View base, ThreeWay threeWay, Edits edits, Outcome outcome) {
+    Iterable<ChangePage> targetChanges =
+        () -> pages(new Delta(gateway, base, targetRead.get(), Part::isOwned), deadline).iterator();
+    try (Memory memory = new Memory(gateway.traversalMemory())) {
+      Cuts cuts = new Cuts(sides, outcome.written(), memory);
+      // Settling a conflict may drop a link that the source has added.
+      cuts.find(edits.cuts(), conflicts.any() ? null : targetChanges, outcome::expectLongSearch);
+      cuts.lost().forEach(conflicts::unreachable);
+      if (!isStopped()) {
+        Set<String> onPaths = cuts.onPaths();
+        threeWay.recover(onPaths);
+        cuts.mend(onPaths, edits);
+      }
+    }
+  }
+
+  /** Hands over the source's changes, and the entities that its collector has removed. */
+  private void page(
+      View base, View source, Span whole, BiConsumer<Difference.Slice, List<String>> decide) {
+    Delta delta =
+        new Delta(gateway, base, source, part -> part.isOwned() || part == Part.CONDEMNED);
+    Difference difference = new Difference(gateway, base, source);
     int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
     int records = Math.min(FIRST_PAGE_RECORDS, most);
     for (Span span = whole; span != null; ) {
-      Difference.Slice changes = difference.page(span, records, deadline.get());
+      ChangePage found = delta.page(span, records, deadline.get());
+      Difference.Slice changes = difference.of(found, deadline.get());
       sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-      decide.accept(changes);
+      decide.accept(
+          changes,
+          found.list().stream()
+              .filter(each -> each.part() == Part.CONDEMNED && Condemned.SWEPT.equals(each.after()))
+              .map(each -> Keys.entity(each.key()))
+              .toList());
       long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
       records =
           Math.clamp(Math.min(4L * records, (long) records * PAGE_BYTES / (bytes + 1)), 1, most);

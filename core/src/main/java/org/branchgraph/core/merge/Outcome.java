@@ -3,10 +3,16 @@ package org.branchgraph.core.merge;
 import com.google.protobuf.ByteString;
 import org.branchgraph.core.graph.Version;
 
-/** Takes what a merge decides. No key is written twice. */
+/** Takes what a merge decides. A key is written again only after {@link #written}. */
 interface Outcome {
   void write(Version version);
 
   /** The target keeps this record as it is; had it been another, the merge might differ. */
   void keep(ByteString key);
+
+  /** Reads what has been written by the time of the read, with the tombstones. */
+  Side written();
+
+  /** The merge is about to read far more than it writes. */
+  default void expectLongSearch() {}
 }

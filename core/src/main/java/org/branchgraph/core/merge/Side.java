@@ -14,15 +14,19 @@ import java.util.function.Supplier;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Nans;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -31,25 +35,38 @@ import org.jspecify.annotations.Nullable;
 interface Side {
   int SPANS_PER_READ = 2000;
 
-  /** One page of live records for each span. */
-  List<Page> pages(List<Span> spans, boolean content);
+  /** One page of records for each span, with about as many as the limit, unless that is 0. */
+  List<Page> pages(List<Span> spans, int limit, boolean content);
 
   static Side of(Gateway gateway, View view, Supplier<Deadline> deadline) {
-    return (spans, content) ->
+    return (spans, limit, content) ->
         view.layers().isEmpty()
             ? Collections.nCopies(spans.size(), Page.getDefaultInstance())
-            : gateway.reader().read(view, spans, 0, content, deadline.get());
+            : gateway.reader().read(view, spans, limit, content, deadline.get());
   }
 
   static Side of(Transaction tx) {
-    return (spans, content) -> tx.read(spans, 0, content);
+    return (spans, limit, content) -> tx.read(spans, limit, content);
+  }
+
+  /** Each record's newest version, with the tombstones and what the collector has written. */
+  static Side stored(Gateway gateway, Supplier<View> view, Supplier<Deadline> deadline) {
+    return (spans, limit, content) -> {
+      List<Page> pages = Collections.nCopies(spans.size(), Pages.EMPTY);
+      for (Layer layer : view.get().layers()) {
+        ReadRequest request = layer.request(spans, limit, content).build();
+        List<Page> below = gateway.reader().readLayer(request, deadline.get()).getPagesList();
+        pages = Streams.zip(pages.stream(), below.stream(), Pages::overlay).toList();
+      }
+      return pages;
+    };
   }
 
   /** Each span to its end, without content. */
   default List<List<Version>> read(List<Span> spans) {
     List<List<Version>> all = new ArrayList<>(spans.size());
     for (List<Span> some : Lists.partition(spans, SPANS_PER_READ)) {
-      all.addAll(Lookups.toEnds(some, asked -> pages(asked, false)));
+      all.addAll(Lookups.toEnds(some, asked -> pages(asked, 0, false)));
     }
     return all;
   }
@@ -58,7 +75,14 @@ interface Side {
   default List<@Nullable ByteString> values(List<ByteString> keys) {
     return Lists.transform(
         read(keys.stream().map(Spans::of).toList()),
-        found -> found.isEmpty() ? null : found.getFirst().getValue());
+        found -> found.isEmpty() ? null : value(found.getFirst()));
+  }
+
+  /** A link's value is given in the one form that can be compared. */
+  static @Nullable ByteString value(Version record) {
+    Part part = Keys.part(record.getKey());
+    boolean link = part == Part.OUT || part == Part.IN;
+    return link ? Nans.canonicalLink(record.getValue()) : record.getValue();
   }
 
   /** Each entity; null where it does not exist. */
@@ -78,7 +102,7 @@ interface Side {
   default void forEach(List<Span> spans, boolean content, Consumer<List<Version>> visitor) {
     for (List<Span> some : Lists.partition(spans, SPANS_PER_READ)) {
       for (List<Span> asked = some; !asked.isEmpty(); ) {
-        List<Page> pages = pages(asked, content);
+        List<Page> pages = pages(asked, 0, content);
         visitor.accept(pages.stream().flatMap(page -> Pages.versions(page).stream()).toList());
         asked = rests(asked, pages);
       }

@@ -2,19 +2,26 @@ package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /** The three snapshots of a merge, and whose word counts where they conflict. */
-record Sides(Bases base, Side source, Side target, MergeRequest.Side prefer) {
+record Sides(
+    Bases base,
+    Side source,
+    Side target,
+    Sweeps sourceSweeps,
+    Sweeps targetSweeps,
+    MergeRequest.Side prefer) {
   /** A link's record at one end, and its value in the base. */
   record Attached(Version record, @Nullable ByteString inBase) {
     String entity() {
@@ -34,7 +41,7 @@ record Sides(Bases base, Side source, Side target, MergeRequest.Side prefer) {
     }
 
     boolean isUnchanged() {
-      return record.getValue().equals(inBase);
+      return Objects.equals(Side.value(record), inBase);
     }
   }
 
@@ -42,10 +49,19 @@ record Sides(Bases base, Side source, Side target, MergeRequest.Side prefer) {
     return prefer == MergeRequest.Side.SOURCE;
   }
 
-  /** Hands over the entities' links on one side, in both directions, some at a time. */
-  void forEachLink(Side side, Collection<String> ids, Consumer<List<Attached>> visitor) {
+  Sides withTarget(Side later) {
+    return new Sides(base, source, later, sourceSweeps, targetSweeps, prefer);
+  }
+
+  /** The entities' links in both directions. */
+  static List<Span> links(List<String> ids) {
+    return Lists.transform(ids, id -> Spans.entity(id, Part.OUT, Part.IN));
+  }
+
+  /** Hands over the links in the spans on one side, some at a time. */
+  void forEachLink(Side side, List<Span> spans, Consumer<List<Attached>> visitor) {
     side.forEach(
-        ids.stream().map(id -> Spans.entity(id, Part.OUT, Part.IN)).toList(),
+        spans,
         false,
         records -> {
           Iterator<@Nullable ByteString> old =

@@ -3,17 +3,21 @@ package org.branchgraph.core.merge;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.view.View;
 
 /** A merge in one strong transaction, which is given up as soon as it turns out too large. */
 final class SmallMerge implements Outcome {
@@ -25,7 +29,7 @@ final class SmallMerge implements Outcome {
   private final MergeRequest request;
   private final SourcePin source;
   private final Deadline deadline;
-  private final List<Version> writes = new ArrayList<>();
+  private final NavigableMap<ByteString, Version> writes = new TreeMap<>(Spans.ORDER);
   private long records;
   private long bytes;
 
@@ -60,14 +64,16 @@ final class SmallMerge implements Outcome {
     writes.clear();
     records = 0;
     bytes = 0;
-    Merge merge = new Merge(gateway, request, source.snapshot(), Side.of(tx), () -> deadline);
+    Supplier<View> read =
+        () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot());
+    Merge merge = new Merge(gateway, request, source.snapshot(), Side.of(tx), read, () -> deadline);
     // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
         merge.decide(
             () -> Snapshots.view(gateway.catalog().view(), tx.branch(), Long.MAX_VALUE), 1, this);
     if (merge.isWanted()) {
-      writes.forEach(tx::write);
+      writes.values().forEach(tx::write);
       result = result.toBuilder().setStamp(tx.commit()).build();
     }
     source.release(merge.marks() ? result.getStamp() : 0, deadline);
@@ -76,13 +82,28 @@ final class SmallMerge implements Outcome {
 
   @Override
   public void write(Version version) {
-    writes.add(version);
+    writes.put(version.getKey(), version);
     count(version.getSerializedSize());
   }
 
   @Override
   public void keep(ByteString key) {
     count(key.size());
+  }
+
+  @Override
+  public Side written() {
+    return (spans, limit, content) ->
+        spans.stream()
+            .map(span -> writes.subMap(span.getFrom(), span.getTo()).values())
+            .map(versions -> Pages.of(versions, ByteString.EMPTY))
+            .toList();
+  }
+
+  /** A transaction has neither the time for it, nor room for all that it reads. */
+  @Override
+  public void expectLongSearch() {
+    count(BYTES_MAX + 1);
   }
 
   private void count(int size) {

@@ -23,11 +23,13 @@ import org.branchgraph.core.view.Layer;
 
 /**
  * A large merge's outcome, in a hidden layer. The records to be written have one stamp, and the
- * keys that must merely stay as they are have a lower one.
+ * keys that must merely stay as they are have a lower one. What is written after a read has a
+ * higher.
  */
 final class Spool implements Outcome {
   private static final long KEPT = 1;
   private static final long WRITTEN = 2;
+  private static final long REWRITTEN = 3;
   private static final int BUFFER_RECORDS = 10_000;
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int FIBERS = 8;
@@ -39,6 +41,7 @@ final class Spool implements Outcome {
   private List<Version> buffer = new ArrayList<>();
   private long bytes;
   private long settledAt;
+  private long stamp = WRITTEN;
 
   /** The one that the driver's job has. */
   Spool(Driver driver, int bufferRecords) {
@@ -66,12 +69,23 @@ final class Spool implements Outcome {
 
   @Override
   public void write(Version version) {
-    add(version.toBuilder().setStamp(WRITTEN).build());
+    add(version.toBuilder().setStamp(stamp).build());
   }
 
   @Override
   public void keep(ByteString key) {
     add(Version.newBuilder().setKey(key).setStamp(KEPT).build());
+  }
+
+  @Override
+  public Side written() {
+    stamp = REWRITTEN;
+    return (spans, limit, content) -> {
+      if (!buffer.isEmpty()) {
+        flush();
+      }
+      return read(stored().request(spans, limit, content).setSince(KEPT));
+    };
   }
 
   private void add(Version version) {
@@ -125,7 +139,7 @@ final class Spool implements Outcome {
   }
 
   private Layer stored() {
-    return new Layer(layer, WRITTEN, settledAt, true);
+    return new Layer(layer, REWRITTEN, settledAt, true);
   }
 
   private List<Page> read(ReadRequest.Builder request) {

@@ -1,10 +1,13 @@
 package org.branchgraph.core.merge;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,12 +16,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
@@ -33,37 +38,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what the target becomes, for one page of the source's changes at a time and in any order.
  * An entity that one side deleted while the other changed it, or linked it, is a conflict; if it
- * stays, so do those of its links whose other end does.
+ * stays, so do those of its links whose other end does. What a collector has removed is no change.
  */
 final class ThreeWay {
   private final Sides sides;
   private final Conflicts conflicts;
-  private final Outcome outcome;
+  private final Edits edits;
   private final Fields fields;
   private final Fates fates;
-  private long entities;
-  private long links;
+  private final Recovery recovery;
 
-  ThreeWay(Sides sides, Conflicts conflicts, Outcome outcome) {
+  ThreeWay(Sides sides, Conflicts conflicts, Edits edits, Memory memory, long retention) {
     this.sides = sides;
     this.conflicts = conflicts;
-    this.outcome = outcome;
-    fields = new Fields(sides.sourceWins(), conflicts, outcome);
+    this.edits = edits;
+    fields = new Fields(sides.sourceWins(), conflicts, edits);
     fates = new Fates(sides);
-  }
-
-  /** How many of the target's entities have been changed so far. */
-  long entities() {
-    return entities;
-  }
-
-  long links() {
-    return links;
+    recovery = new Recovery(sides, fates, edits, memory, retention);
   }
 
   void decide(Difference.Slice changes) {
     mergeEntities(changes.entities());
     mergeLinks(changes.links());
+  }
+
+  /**
+   * Passes on that the source has collected these, where the target lacks them and knows no reason.
+   * Else it would pass for having deleted them, beside a base that the source shares with a third.
+   */
+  void noteSweeps(List<String> ids) {
+    List<String> inNeither = sides.source().missing(sides.target().missing(ids));
+    List<String> collected = List.copyOf(sides.sourceSweeps().entities(inNeither).keySet());
+    for (String id : sides.targetSweeps().unheardOf(collected)) {
+      edits.write(Records.of(Keys.condemned(id), Condemned.SWEPT));
+    }
+  }
+
+  /** Follows the last page. It brings back what the pages need, and any of these if collected. */
+  void recover(Collection<String> ids) {
+    Map<String, Verdict> verdicts = fates.of(ids);
+    ids.stream().filter(id -> isCollected(id, verdicts)).forEach(recovery::need);
+    recovery.run();
   }
 
   private void mergeEntities(List<EntityChange> changes) {
@@ -75,6 +90,7 @@ final class ThreeWay {
     List<String> withContent = new ArrayList<>();
     List<String> overruled = new ArrayList<>();
     List<String> revived = new ArrayList<>();
+    List<Span> collected = new ArrayList<>();
     for (int i = 0; i < changes.size(); i++) {
       EntityChange change = changes.get(i);
       String id = change.getId();
@@ -84,18 +100,23 @@ final class ThreeWay {
       }
       switch (verdict.fate()) {
         case UNDISPUTED -> mergeBody(change, bodies.get(i).target(), withContent);
-        case KEPT, ABSENT -> outcome.keep(Keys.header(id));
+        case KEPT, ABSENT -> edits.keep(Keys.header(id));
         case REVIVED -> revived.add(id);
+        case COLLECTED -> {
+          edits.keep(Keys.header(id));
+          collected.add(Entities.body(id));
+        }
         case DELETED -> {
-          entities++;
-          inTarget.get(i).forEach(record -> outcome.write(Records.tombstone(record.getKey())));
+          edits.count(1, 0);
+          inTarget.get(i).forEach(record -> edits.write(Records.tombstone(record.getKey())));
           if (verdict.link() != null) {
             overruled.add(id);
           }
         }
       }
     }
-    copyContent(withContent);
+    edits.copy(sides.source(), Lists.transform(withContent, id -> Spans.of(Keys.content(id))));
+    recovery.needIfWritten(collected, verdicts);
     removeNewLinks(overruled);
     revive(revived);
   }
@@ -112,74 +133,100 @@ final class ThreeWay {
     String id = change.getId();
     EntityState ours = change.getAfter();
     if (!change.hasAfter()) {
-      outcome.keep(Keys.header(id));
+      edits.keep(Keys.header(id));
       return;
     }
     boolean newContent =
         theirs == null ? ours.getContentSize() > 0 : fields.takesContent(change, theirs);
     if (theirs == null) {
-      outcome.write(Records.header(id, ours.getType(), ours.getPropsList()));
+      edits.write(Records.header(id, ours.getType(), ours.getPropsList()));
     }
-    if (theirs == null || fields.mergeTypeAndProps(change, theirs) || newContent) {
-      entities++;
+    boolean kept =
+        fields.mergeKept(change, requireNonNullElse(theirs, EntityState.getDefaultInstance()));
+    if (theirs == null || fields.mergeTypeAndProps(change, theirs) || newContent || kept) {
+      edits.count(1, 0);
     }
     if (newContent && ours.getContentSize() == 0) {
-      outcome.write(Records.tombstone(Keys.content(id)));
+      edits.write(Records.tombstone(Keys.content(id)));
     } else if (newContent) {
       content.add(id);
     }
   }
 
-  private void copyContent(List<String> ids) {
-    copy(ids.stream().map(id -> Spans.of(Keys.content(id))).toList());
-  }
-
-  private void copy(List<Span> spans) {
-    sides.source().forEach(spans, true, records -> records.forEach(outcome::write));
-  }
-
   private void mergeLinks(List<Change> changes) {
     List<@Nullable ByteString> inTarget =
         sides.target().values(Lists.transform(changes, Change::key));
-    Map<String, Verdict> verdicts = fates.of(doubtfulEnds(changes, inTarget));
+    Set<ByteString> swept = sweptInSource(changes, inTarget);
+    Map<String, Verdict> verdicts = fates.of(doubtfulEnds(changes, inTarget, swept));
     List<String> revived = new ArrayList<>();
+    List<Span> ofCollected = new ArrayList<>();
     for (int i = 0; i < changes.size(); i++) {
       Change link = changes.get(i);
       ByteString theirs = inTarget.get(i);
       Set<Fate> ends = verdicts.isEmpty() ? Set.of() : meetEnds(link.key(), verdicts, revived);
+      boolean collected = ends.contains(Fate.COLLECTED);
+      if (collected && isCollected(Keys.entity(link.key()), verdicts)) {
+        ofCollected.add(Spans.of(link.key()));
+        continue;
+      }
       boolean taken =
-          fields.takes(
-              link.key(),
-              Arrays.asList(link.before(), link.after(), theirs),
-              () -> conflicts.link(link, theirs));
+          !swept.contains(link.key())
+              && fields.takes(
+                  link.key(),
+                  Arrays.asList(link.before(), link.after(), theirs),
+                  () -> conflicts.link(link, theirs));
       ByteString value = taken && !ends.contains(Fate.KEPT) ? link.after() : theirs;
       value = ends.stream().anyMatch(Fate::isGone) ? null : value;
       if (Objects.equals(value, theirs)) {
-        outcome.keep(link.key());
+        edits.keep(link.key());
       } else {
-        writeLink(link.key(), value);
+        edits.link(link.key(), value);
+      }
+      if (collected && value != null) {
+        recovery.need(ends(link.key()).getLast());
       }
     }
     revive(revived);
+    recovery.needIfWritten(ofCollected, verdicts);
+  }
+
+  private static boolean isCollected(String id, Map<String, Verdict> verdicts) {
+    return verdicts.getOrDefault(id, Verdict.UNDISPUTED).fate() == Fate.COLLECTED;
+  }
+
+  /** The target's links that the source's collector has removed. */
+  private Set<ByteString> sweptInSource(List<Change> changes, List<@Nullable ByteString> inTarget) {
+    return sides
+        .sourceSweeps()
+        .links(
+            IntStream.range(0, changes.size())
+                .filter(i -> changes.get(i).after() == null && inTarget.get(i) != null)
+                .mapToObj(i -> changes.get(i).key())
+                .toList());
   }
 
   /**
-   * The ends that one side may have deleted, where that bears on the link. A removal is undone only
-   * in the target's favour: otherwise the entity goes too, or its conflict stops the merge.
+   * The ends that one side may have removed, where that bears on the link. A user's removal of a
+   * link is undone only in the target's favour: otherwise the entity goes too, or its conflict
+   * stops the merge.
    */
-  private List<String> doubtfulEnds(List<Change> changes, List<@Nullable ByteString> inTarget) {
+  private List<String> doubtfulEnds(
+      List<Change> changes, List<@Nullable ByteString> inTarget, Set<ByteString> swept) {
     Set<String> ofAdded = new LinkedHashSet<>();
     Set<String> ofRemoved = new LinkedHashSet<>();
     for (int i = 0; i < changes.size(); i++) {
       Change link = changes.get(i);
       if (link.after() != null && inTarget.get(i) == null) {
         ofAdded.addAll(ends(link.key()));
-      } else if (link.after() == null && sides.prefer() == MergeRequest.Side.TARGET) {
+      } else if (link.after() == null
+          && (sides.prefer() == MergeRequest.Side.TARGET || swept.contains(link.key()))) {
         ofRemoved.addAll(ends(link.key()));
       }
     }
     Set<String> doubtful = new LinkedHashSet<>(sides.target().missing(ofAdded));
-    sides.base().missing(doubtful).forEach(doubtful::remove);
+    Set<String> notInBase = sides.base().missing(doubtful);
+    doubtful.removeAll(notInBase);
+    doubtful.addAll(sides.targetSweeps().entities(notInBase).keySet());
     doubtful.addAll(sides.source().missing(ofRemoved));
     return List.copyOf(doubtful);
   }
@@ -191,8 +238,8 @@ final class ThreeWay {
       Verdict verdict = verdicts.getOrDefault(id, Verdict.UNDISPUTED);
       met.add(verdict.fate());
       boolean first = !verdict.changed() && link.equals(verdict.link());
-      if (verdict.fate() == Fate.ABSENT) {
-        outcome.keep(Keys.header(id));
+      if (verdict.fate() == Fate.ABSENT || verdict.fate() == Fate.COLLECTED) {
+        edits.keep(Keys.header(id));
       } else if (verdict.fate() == Fate.REVIVED && first) {
         revived.add(id);
       }
@@ -210,23 +257,26 @@ final class ThreeWay {
         deleted,
         Fate.DELETED,
         link -> link.inBase() == null,
-        (link, otherEnd) -> writeLink(link.outgoingKey(), null));
+        (link, otherEnd) -> edits.link(link.outgoingKey(), null));
   }
 
   /** Nor are the links that it has left alone. */
   private void revive(List<String> ids) {
-    entities += ids.size();
-    copy(ids.stream().map(Entities::body).toList());
+    edits.copyEntities(sides.source(), ids);
     forEachLinkOnce(
         sides.source(),
         ids,
         Fate.REVIVED,
         Attached::isUnchanged,
         (link, otherEnd) -> {
-          if (otherEnd.isGone()) {
-            outcome.keep(Keys.header(link.otherEnd()));
+          // A collected entity's own links are left to its recovery.
+          if (otherEnd.isGone() || (otherEnd == Fate.COLLECTED && !link.isOutgoing())) {
+            edits.keep(Keys.header(link.otherEnd()));
           } else {
-            writeLink(link.outgoingKey(), link.record().getValue());
+            edits.link(link.outgoingKey(), link.record().getValue());
+            if (otherEnd == Fate.COLLECTED) {
+              recovery.need(link.otherEnd());
+            }
           }
         });
   }
@@ -240,7 +290,7 @@ final class ThreeWay {
       BiConsumer<Attached, Fate> action) {
     sides.forEachLink(
         side,
-        ids,
+        Sides.links(ids),
         all -> {
           List<Attached> some = all.stream().filter(wanted).toList();
           Map<String, Verdict> verdicts = fates.of(Lists.transform(some, Attached::otherEnd));
@@ -251,13 +301,6 @@ final class ThreeWay {
             }
           }
         });
-  }
-
-  private void writeLink(ByteString outgoing, @Nullable ByteString value) {
-    links++;
-    for (ByteString key : List.of(outgoing, Keys.mirrorOf(outgoing))) {
-      outcome.write(value == null ? Records.tombstone(key) : Records.of(key, value));
-    }
   }
 
   private static List<String> ends(ByteString outgoing) {

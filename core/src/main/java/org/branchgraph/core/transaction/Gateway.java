@@ -87,6 +87,10 @@ public final class Gateway {
     return reader;
   }
 
+  public TraversalMemory traversalMemory() {
+    return traversalMemory;
+  }
+
   public Transactions transactions() {
     return transactions;
   }

@@ -15,7 +15,7 @@ public final class TraversalMemory {
   }
 
   /** Takes more for a traversal that holds some already, or fails and takes nothing. */
-  void take(long held, long more) {
+  public void take(long held, long more) {
     if (held + more > bytesMax) {
       throw INVALID_ARGUMENT.because(
           "the traversal reaches more entities than this node has memory for; narrow it by type or depth");
@@ -25,7 +25,11 @@ public final class TraversalMemory {
     }
   }
 
-  void giveBack(long held) {
+  public long bytesMax() {
+    return bytesMax;
+  }
+
+  public void giveBack(long held) {
     bytes.addAndGet(-held);
   }
 }

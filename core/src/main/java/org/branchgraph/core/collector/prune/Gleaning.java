@@ -44,6 +44,9 @@ final class Gleaning {
   /** A key of the last entity met whose flag stands, or may. */
   private byte[] flagged = {};
 
+  /** A key of the last entity met of whose header a version stays, or may. */
+  private byte[] remembered = {};
+
   Gleaning(IntFunction<Needs> needsOf) {
     this.needsOf = needsOf;
     needs = needsOf.apply(layer);
@@ -57,6 +60,9 @@ final class Gleaning {
   void resume(Walk walk) {
     if (walk.valid() && walk.part().compareTo(Part.CONDEMNED) > 0) {
       flagged = walk.key();
+    }
+    if (walk.valid() && walk.part() != Part.HEADER) {
+      remembered = walk.key();
     }
   }
 
@@ -90,12 +96,14 @@ final class Gleaning {
     walk.skipAbove(needs.from());
     for (long replacedAt = Long.MAX_VALUE; walk.isInRecordOf(first); walk.next()) {
       long stamp = walk.stamp();
-      if (replacedAt <= needs.from() && (part.isCollectors() || !needs.holds(stamp, replacedAt))) {
+      boolean holdable = !part.isCollectors() || isSwept(part, walk.value());
+      if (replacedAt <= needs.from() && !(holdable && needs.holds(stamp, replacedAt))) {
         add(walk.key(), walk.value(), findsOfLayer().replaced);
       } else if (isSpent(walk, part)) {
         lastTombstones.add(walk.key());
       } else {
         lastTombstones.clear();
+        remembered = part == Part.HEADER ? first : remembered;
       }
       replacedAt = stamp;
     }
@@ -110,13 +118,26 @@ final class Gleaning {
     }
   }
 
-  /** Besides tombstones: news of a sweep, and pardons, that no open transaction can still want. */
+  /** Besides tombstones: news of a sweep, and pardons, that no transaction or merge can want. */
   private boolean isSpent(Walk walk, Part part) {
     return switch (part) {
-      case CONDEMNED -> !isFlag(walk.value());
-      case PARDON -> flagged.length == 0 || !walk.isInEntityOf(flagged);
+      case CONDEMNED ->
+          isSwept(part, walk.value())
+              ? walk.stamp() <= needs.sweepsAbove() && !isIn(walk, remembered)
+              : !isFlag(walk.value());
+      case PARDON -> !isIn(walk, flagged);
       default -> !StoredValues.isLive(walk.value());
     };
+  }
+
+  private static boolean isIn(Walk walk, byte[] entity) {
+    return entity.length > 0 && walk.isInEntityOf(entity);
+  }
+
+  private static boolean isSwept(Part part, byte[] value) {
+    return part == Part.CONDEMNED
+        && StoredValues.isLive(value)
+        && StoredValues.value(value).equals(Condemned.SWEPT);
   }
 
   private static boolean isFlag(byte[] value) {

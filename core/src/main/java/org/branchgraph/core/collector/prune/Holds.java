@@ -4,11 +4,13 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
@@ -23,6 +25,9 @@ final class Holds {
   private final CatalogView catalog;
   private final NavigableMap<Integer, LongSortedSet> stamps = new TreeMap<>();
 
+  /** For each branch that has a merge base, since when it can have had entities of its own. */
+  private final Map<Integer, Long> merged = new HashMap<>();
+
   Holds(CatalogView catalog) {
     this.catalog = catalog;
     for (Branch branch : catalog.branches().toList()) {
@@ -33,9 +38,42 @@ final class Holds {
         branch.getPublishedList().forEach(published -> add(branch.getId(), published.getStamp()));
       }
     }
-    for (Pin pin : catalog.rows(Table.PINS, "").values()) {
-      add(pin.getBranch(), pin.getStamp());
+    catalog
+        .rows(Table.PINS, "")
+        .forEach(
+            (key, pin) -> {
+              add(pin.getBranch(), pin.getStamp());
+              if (Pins.isOwnedBy(key, Pins.MERGE)) {
+                merged.computeIfAbsent(pin.getBranch(), this::firstFork);
+              }
+            });
+  }
+
+  /** When the branch's line left a branch that is no fork; 0 if it is such a one. */
+  private long firstFork(int layer) {
+    long stamp = 0;
+    for (Branch branch = catalog.branch(layer);
+        branch != null && branch.getParent() != 0;
+        branch = catalog.branch(branch.getParent())) {
+      stamp = branch.getForkedAt();
     }
+    return stamp;
+  }
+
+  /**
+   * A merge must tell a sweep from a deletion for as long as a base may have the entity. A fork may
+   * have inherited it. Any branch may have been brought it by a merge from one older than the
+   * sweep.
+   */
+  private long sweepsAbove(Branch branch) {
+    if (branch.getParent() != 0) {
+      return 0;
+    }
+    return merged.entrySet().stream()
+        .filter(source -> source.getKey() != branch.getId())
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void add(int layer, long stamp) {
@@ -56,9 +94,10 @@ final class Holds {
     Branch branch = catalog.branch(layer);
     LongSortedSet held = stamps.getOrDefault(layer, LongSortedSets.EMPTY_SET);
     if (branch == null) {
-      return new Needs(0, held);
+      return new Needs(0, held, 0);
     }
-    return new Needs(branch.getMirror() ? lastPublished(branch, horizon) : horizon, held);
+    return new Needs(
+        branch.getMirror() ? lastPublished(branch, horizon) : horizon, held, sweepsAbove(branch));
   }
 
   /** A mirror's stamps are another cluster's; what counts is when they settled here. */

@@ -1,0 +1,219 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Graph.Arc;
+import org.junit.jupiter.api.Test;
+
+/** Merges beside the collector, whose removals are nobody's changes. */
+class MergeCollectionTest {
+  private static final SimSpec SPEC = SimSpec.of(3).withRetention(3000);
+
+  @Test
+  void whatTheSourceCollectedStaysWhereTheTargetReachesIt() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          site.branch("main").fork("wet");
+          merges.draw("wet", "root>dam>turbine>blade");
+          merges.merge("wet", "main");
+          merges.draw("main", "root>valley>dam");
+          merges.cut("wet", "root", "dam");
+          site.age();
+          assertThat(site.graph("wet").entities()).containsOnlyKeys("root");
+
+          assertThat(merges.mergeAnyWay("wet", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main").live()).contains("dam", "turbine", "blade");
+          merges.merge("main", "wet");
+          assertThat(site.graph("wet")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
+  void whatTheSourceCollectedStaysWhileATransactionHoldsIt() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          site.branch("main").fork("wet");
+          merges.draw("wet", "root>x>y");
+          merges.merge("wet", "main");
+          merges.cut("wet", "root", "x");
+          site.age();
+          SimTransaction holder = site.branch("main").weak();
+          assertThat(holder.get("x")).isNotNull();
+
+          merges.mergeAnyWay("wet", "main");
+          holder.link("root", "again", "x");
+          holder.commit();
+          assertThat(site.graph("main").live()).containsExactly("root", "x", "y");
+        });
+  }
+
+  @Test
+  void whatTheTargetCollectedComesBackWholeIfTheSourceLinksOrChangesIt() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          site.branch("main").fork("wet");
+          merges.draw("wet", "root>x>y>z>y", "root>p>q", "root>idle>y");
+          merges.merge("wet", "main");
+          List.of("x", "p", "idle").forEach(id -> merges.cut("main", "root", id));
+          site.age();
+          site.age();
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
+          merges.draw("wet", "root>valley>x");
+          site.branch("wet").write(tx -> tx.set("p", Map.of("flow", 1)));
+
+          MergeResult result = merges.mergeAnyWay("wet", "main");
+          assertThat(result.getConflictsList()).isEmpty();
+          assertThat(List.of(result.getEntities(), result.getLinks())).containsExactly(6L, 6L);
+          Graph merged = site.graph("main");
+          assertThat(merged.live()).containsExactly("root", "valley", "x", "y", "z");
+          assertThat(merged.reach("p", false, "to", 1)).contains("q");
+          assertThat(merged.entities()).doesNotContainKey("idle");
+        });
+  }
+
+  @Test
+  void garbageDoesNotComeBackByARoundTripUnlessItIsLinked() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          merges.draw("main", "root>x>y", "y>root");
+          merges.cut("main", "root", "x");
+          site.branch("main").fork("wet");
+          site.age();
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
+          merges.draw("main", "root>new");
+          merges.merge("main", "wet");
+          assertThat(site.graph("wet").entities()).containsKeys("x", "y");
+
+          MergeResult back = merges.mergeAnyWay("wet", "main");
+          assertThat(back.getEntities() + back.getLinks()).isZero();
+          merges.draw("wet", "root>x");
+          merges.merge("wet", "main");
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  @Test
+  void branchThatNeverHadTheGarbageDoesNotPassForHavingDeletedIt() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          site.branch("main").forkMany(List.of("a", "b"), 0);
+          merges.draw("a", "root>x>y");
+          merges.merge("a", "b");
+          merges.draw("b", "root>valley>x");
+          merges.cut("a", "root", "x");
+          site.age();
+          merges.merge("a", "main");
+          site.age();
+
+          assertThat(merges.mergeAnyWay("main", "b").getConflictsList()).isEmpty();
+          assertThat(site.graph("b").live()).containsExactly("root", "valley", "x", "y");
+        });
+  }
+
+  @Test
+  void deletionsStillTravelAndTakeTheLinksOfCollectedEntitiesAlong() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          site.branch("main").fork("wet");
+          merges.draw("wet", "root>x>z", "root>z");
+          merges.merge("wet", "main");
+          merges.draw("main", "root>valley>x");
+          merges.cut("wet", "root", "x");
+          site.age();
+          merges.cut("wet", "root", "z");
+          site.branch("wet").write(tx -> tx.delete("z"));
+          site.age();
+
+          assertThat(merges.mergeAnyWay("wet", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root", "valley", "x");
+        });
+  }
+
+  @Test
+  void inRandomHistoriesWithoutDeletionsMergesRemoveOnlyLinksThatUsersRemoved() {
+    Seeds.run(
+        16,
+        world -> {
+          Site site = new Site(world, SPEC);
+          Merges merges = new Merges(site);
+          List<String> branches = List.of("main", "a", "b");
+          site.branch("main").forkMany(branches.subList(1, 3), 0);
+          Set<Arc> unlinked = new HashSet<>();
+          for (int step = 0; step < 60; step++) {
+            String branch = world.pick(branches);
+            Graph graph = site.graph(branch);
+            List<String> ids = new ArrayList<>(graph.entities().keySet());
+            List<Arc> arcs = graph.arcsAt("root", false, "to");
+            int choice = world.random().nextInt(10);
+            if (choice < 2) {
+              merges.draw(branch, "root>p%d>q%d>%s".formatted(step, step, world.pick(ids)));
+            } else if (choice < 3) {
+              merges.draw(branch, "root>" + world.pick(ids));
+            } else if (choice < 5 && !arcs.isEmpty()) {
+              Arc arc = world.pick(arcs);
+              unlinked.add(arc);
+              merges.cut(branch, arc.source(), arc.target());
+            } else if (choice < 6) {
+              site.age();
+            } else {
+              String source = world.pick(branches.stream().filter(b -> !b.equals(branch)).toList());
+              mergeAndJudge(merges, source, branch, unlinked);
+            }
+          }
+          site.assertSound();
+        });
+  }
+
+  private static void mergeAndJudge(Merges merges, String from, String into, Set<Arc> unlinked) {
+    Site site = merges.site();
+    // Keeps a pass that runs by itself from coming between these readings.
+    List<SimTransaction> open = List.of(site.branch(from).strong(), site.branch(into).strong());
+    Graph source = Site.graph(open.getFirst());
+    Graph target = Site.graph(open.getLast());
+    MergeResult result =
+        merges.merge(from, into, site.world.pick(List.of(Side.SOURCE, Side.TARGET)));
+    Graph merged = site.graph(into);
+    open.forEach(SimTransaction::rollback);
+
+    assertThat(result.getConflictsList())
+        .extracting(MergeConflict::getKind)
+        .doesNotContain("entity");
+    assertThat(merged.entities().keySet()).containsAll(target.entities().keySet());
+    assertThat(Sets.difference(target.links().keySet(), merged.links().keySet()))
+        .isSubsetOf(unlinked);
+    assertThat(merged.live()).containsAll(Sets.intersection(source.live(), target.live()));
+    for (String id : Sets.difference(merged.entities().keySet(), target.entities().keySet())) {
+      assertThat(merged.arcsAt(id, false, "to")).isEqualTo(source.arcsAt(id, false, "to"));
+    }
+  }
+
+  private static void play(Consumer<Merges> script) {
+    Seeds.run(
+        6,
+        world -> {
+          Site site = new Site(world, SPEC);
+          script.accept(new Merges(site));
+          site.assertSound();
+        });
+  }
+}
