@@ -170,3 +170,26 @@ def test_an_iterator_sees_exactly_the_edits_made_before_its_call(branch: Branch)
         assert [link.type for link in tx.links_from("b")] == ["had"] * len(ids)
         assert sorted(link.target for link in (first, *links)) == sorted(ids)
         assert [gauge.props for gauge in gauges] == [{"n": 1}] * len(ids)
+
+
+def test_being_kept_is_no_prop_and_ends_with_the_entity(branch: Branch) -> None:
+    def read(id: str) -> Entity | None:
+        return branch.run(lambda tx: tx.get(id), "strong")
+
+    branch.run(lambda tx: tx.create("a", "T", kept=True), "strong")
+    digest = branch.digest().digest
+    branch.run(lambda tx: tx.put("a", props={}), "strong")
+    assert read("a") == Entity("a", "T", {}, kept=True)
+
+    branch.run(lambda tx: tx.release("a"), "weak")
+    assert read("a") == Entity("a", "T", {})
+    assert branch.digest().digest == digest
+
+    branch.run(lambda tx: tx.keep("a"), "weak")
+    assert read("a") == Entity("a", "T", {}, kept=True)
+    with branch.transaction("strong") as tx:
+        tx.delete("a")
+        tx.create("a", "T")
+    assert read("a") == Entity("a", "T", {})
+    with pytest.raises(branchgraph.NotFound):
+        branch.run(lambda tx: tx.keep("missing"), "weak")

@@ -13,7 +13,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1e\x62ranchgraph/v1/collector.proto\x12\x0e\x62ranchgraph.v1\"C\n\x0eRunPassRequest\x12\x12\n\nrequest_id\x18\x01 \x01(\x06\x12\x0f\n\x07\x64ry_run\x18\x02 \x01(\x08\x12\x0c\n\x04node\x18\x03 \x01(\t\"\xbc\x03\n\x04Pass\x12)\n\x05phase\x18\x01 \x01(\x0e\x32\x1a.branchgraph.v1.Pass.Phase\x12\x0f\n\x07\x64ry_run\x18\x02 \x01(\x08\x12\x1b\n\x13started_unix_millis\x18\x03 \x01(\x03\x12\x0f\n\x07seconds\x18\x04 \x01(\x01\x12\x14\n\x0cmark_seconds\x18\x05 \x01(\x01\x12\x10\n\x08\x65ntities\x18\x06 \x01(\x03\x12\r\n\x05links\x18\x07 \x01(\x03\x12\x0f\n\x07workers\x18\x08 \x01(\r\x12\x10\n\x08\x62ranches\x18\t \x01(\r\x12\x16\n\x0e\x62ranches_swept\x18\n \x01(\r\x12\x11\n\tcollected\x18\x0b \x01(\x03\x12\x10\n\x08\x64\x65\x66\x65rred\x18\x0c \x01(\x03\x12\x0f\n\x07rescued\x18\r \x01(\x03\x12.\n\x07garbage\x18\x0e \x03(\x0b\x32\x1d.branchgraph.v1.GarbageEntity\x12\x0f\n\x07problem\x18\x0f \x01(\t\x12\x0c\n\x04node\x18\x10 \x01(\t\"S\n\x05Phase\x12\n\n\x06QUEUED\x10\x00\x12\x0c\n\x08SCANNING\x10\x01\x12\x0b\n\x07MARKING\x10\x02\x12\x0c\n\x08SWEEPING\x10\x03\x12\x0b\n\x07PRUNING\x10\x04\x12\x08\n\x04\x44ONE\x10\x05\"+\n\rGarbageEntity\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\"\x16\n\x14GetCollectionRequest\"\x8f\x01\n\x10\x43ollectionStatus\x12%\n\x07running\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Pass\x12\"\n\x04last\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Pass\x12\x1b\n\x13horizon_unix_millis\x18\x03 \x01(\x03\x12\x13\n\x0b\x63oordinator\x18\x04 \x01(\t2\xaf\x01\n\tCollector\x12\x44\n\x07RunPass\x12\x1e.branchgraph.v1.RunPassRequest\x1a\x14.branchgraph.v1.Pass\"\x03\x90\x02\x02\x12\\\n\rGetCollection\x12$.branchgraph.v1.GetCollectionRequest\x1a .branchgraph.v1.CollectionStatus\"\x03\x90\x02\x01\x42\'\n\x13org.branchgraph.apiB\x0e\x43ollectorProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1e\x62ranchgraph/v1/collector.proto\x12\x0e\x62ranchgraph.v1\"C\n\x0eRunPassRequest\x12\x12\n\nrequest_id\x18\x01 \x01(\x06\x12\x0f\n\x07\x64ry_run\x18\x02 \x01(\x08\x12\x0c\n\x04node\x18\x03 \x01(\t\"\xb0\x04\n\x04Pass\x12)\n\x05phase\x18\x01 \x01(\x0e\x32\x1a.branchgraph.v1.Pass.Phase\x12\x0f\n\x07\x64ry_run\x18\x02 \x01(\x08\x12\x1b\n\x13started_unix_millis\x18\x03 \x01(\x03\x12\x0f\n\x07seconds\x18\x04 \x01(\x01\x12\x14\n\x0cmark_seconds\x18\x05 \x01(\x01\x12\x10\n\x08\x65ntities\x18\x06 \x01(\x03\x12\r\n\x05links\x18\x07 \x01(\x03\x12\x0f\n\x07workers\x18\x08 \x01(\r\x12\x10\n\x08\x62ranches\x18\t \x01(\r\x12\x16\n\x0e\x62ranches_swept\x18\n \x01(\r\x12\x11\n\tcollected\x18\x0b \x01(\x03\x12\x10\n\x08\x64\x65\x66\x65rred\x18\x0c \x01(\x03\x12\x0f\n\x07rescued\x18\r \x01(\x03\x12.\n\x07garbage\x18\x0e \x03(\x0b\x32\x1d.branchgraph.v1.GarbageEntity\x12\x0f\n\x07problem\x18\x0f \x01(\t\x12\x0c\n\x04node\x18\x10 \x01(\t\x12\x13\n\x0bnot_yet_due\x18\x11 \x01(\x03\x12\x32\n\x0bunreachable\x18\x12 \x03(\x0b\x32\x1d.branchgraph.v1.GarbageEntity\x12)\n\x08removals\x18\x13 \x03(\x0b\x32\x17.branchgraph.v1.Removal\"S\n\x05Phase\x12\n\n\x06QUEUED\x10\x00\x12\x0c\n\x08SCANNING\x10\x01\x12\x0b\n\x07MARKING\x10\x02\x12\x0c\n\x08SWEEPING\x10\x03\x12\x0b\n\x07PRUNING\x10\x04\x12\x08\n\x04\x44ONE\x10\x05\"N\n\x07Removal\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x10\n\x08\x65ntities\x18\x02 \x01(\x03\x12\x14\n\x0cstamp_before\x18\x03 \x01(\x03\x12\x0b\n\x03ids\x18\x04 \x03(\t\"+\n\rGarbageEntity\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\"\x16\n\x14GetCollectionRequest\"\xb5\x01\n\x10\x43ollectionStatus\x12%\n\x07running\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Pass\x12\"\n\x04last\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Pass\x12\x1b\n\x13horizon_unix_millis\x18\x03 \x01(\x03\x12\x13\n\x0b\x63oordinator\x18\x04 \x01(\t\x12$\n\x06recent\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Pass2\xaf\x01\n\tCollector\x12\x44\n\x07RunPass\x12\x1e.branchgraph.v1.RunPassRequest\x1a\x14.branchgraph.v1.Pass\"\x03\x90\x02\x02\x12\\\n\rGetCollection\x12$.branchgraph.v1.GetCollectionRequest\x1a .branchgraph.v1.CollectionStatus\"\x03\x90\x02\x01\x42\'\n\x13org.branchgraph.apiB\x0e\x43ollectorProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.collector_pb2', globals())
@@ -28,15 +28,17 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _RUNPASSREQUEST._serialized_start=50
   _RUNPASSREQUEST._serialized_end=117
   _PASS._serialized_start=120
-  _PASS._serialized_end=564
-  _PASS_PHASE._serialized_start=481
-  _PASS_PHASE._serialized_end=564
-  _GARBAGEENTITY._serialized_start=566
-  _GARBAGEENTITY._serialized_end=609
-  _GETCOLLECTIONREQUEST._serialized_start=611
-  _GETCOLLECTIONREQUEST._serialized_end=633
-  _COLLECTIONSTATUS._serialized_start=636
-  _COLLECTIONSTATUS._serialized_end=779
-  _COLLECTOR._serialized_start=782
-  _COLLECTOR._serialized_end=957
+  _PASS._serialized_end=680
+  _PASS_PHASE._serialized_start=597
+  _PASS_PHASE._serialized_end=680
+  _REMOVAL._serialized_start=682
+  _REMOVAL._serialized_end=760
+  _GARBAGEENTITY._serialized_start=762
+  _GARBAGEENTITY._serialized_end=805
+  _GETCOLLECTIONREQUEST._serialized_start=807
+  _GETCOLLECTIONREQUEST._serialized_end=829
+  _COLLECTIONSTATUS._serialized_start=832
+  _COLLECTIONSTATUS._serialized_end=1013
+  _COLLECTOR._serialized_start=1016
+  _COLLECTOR._serialized_end=1191
 # @@protoc_insertion_point(module_scope)

@@ -7,16 +7,18 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CollectionStatus(_message.Message):
-    __slots__ = ["coordinator", "horizon_unix_millis", "last", "running"]
+    __slots__ = ["coordinator", "horizon_unix_millis", "last", "recent", "running"]
     COORDINATOR_FIELD_NUMBER: _ClassVar[int]
     HORIZON_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
+    RECENT_FIELD_NUMBER: _ClassVar[int]
     RUNNING_FIELD_NUMBER: _ClassVar[int]
     coordinator: str
     horizon_unix_millis: int
     last: Pass
+    recent: _containers.RepeatedCompositeFieldContainer[Pass]
     running: Pass
-    def __init__(self, running: _Optional[_Union[Pass, _Mapping]] = ..., last: _Optional[_Union[Pass, _Mapping]] = ..., horizon_unix_millis: _Optional[int] = ..., coordinator: _Optional[str] = ...) -> None: ...
+    def __init__(self, running: _Optional[_Union[Pass, _Mapping]] = ..., last: _Optional[_Union[Pass, _Mapping]] = ..., horizon_unix_millis: _Optional[int] = ..., coordinator: _Optional[str] = ..., recent: _Optional[_Iterable[_Union[Pass, _Mapping]]] = ...) -> None: ...
 
 class GarbageEntity(_message.Message):
     __slots__ = ["branch", "id"]
@@ -31,7 +33,7 @@ class GetCollectionRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "node", "phase", "problem", "rescued", "seconds", "started_unix_millis", "workers"]
+    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "node", "not_yet_due", "phase", "problem", "removals", "rescued", "seconds", "started_unix_millis", "unreachable", "workers"]
     class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
@@ -46,15 +48,18 @@ class Pass(_message.Message):
     MARKING: Pass.Phase
     MARK_SECONDS_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
+    NOT_YET_DUE_FIELD_NUMBER: _ClassVar[int]
     PHASE_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     PRUNING: Pass.Phase
     QUEUED: Pass.Phase
+    REMOVALS_FIELD_NUMBER: _ClassVar[int]
     RESCUED_FIELD_NUMBER: _ClassVar[int]
     SCANNING: Pass.Phase
     SECONDS_FIELD_NUMBER: _ClassVar[int]
     STARTED_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SWEEPING: Pass.Phase
+    UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
     WORKERS_FIELD_NUMBER: _ClassVar[int]
     branches: int
     branches_swept: int
@@ -66,13 +71,28 @@ class Pass(_message.Message):
     links: int
     mark_seconds: float
     node: str
+    not_yet_due: int
     phase: Pass.Phase
     problem: str
+    removals: _containers.RepeatedCompositeFieldContainer[Removal]
     rescued: int
     seconds: float
     started_unix_millis: int
+    unreachable: _containers.RepeatedCompositeFieldContainer[GarbageEntity]
     workers: int
-    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ...) -> None: ...
+    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ..., not_yet_due: _Optional[int] = ..., unreachable: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ...) -> None: ...
+
+class Removal(_message.Message):
+    __slots__ = ["branch", "entities", "ids", "stamp_before"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    ENTITIES_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    STAMP_BEFORE_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    entities: int
+    ids: _containers.RepeatedScalarFieldContainer[str]
+    stamp_before: int
+    def __init__(self, branch: _Optional[str] = ..., entities: _Optional[int] = ..., stamp_before: _Optional[int] = ..., ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RunPassRequest(_message.Message):
     __slots__ = ["dry_run", "node", "request_id"]

@@ -3,13 +3,16 @@ package org.branchgraph.cli;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.CollectionStatus;
 import org.branchgraph.api.CollectorGrpc;
+import org.branchgraph.api.GarbageEntity;
 import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Pass;
+import org.branchgraph.api.Removal;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.client.Database;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +26,34 @@ import picocli.CommandLine.Option;
     description = "Collect the entities that nothing reaches.",
     subcommands = {GcCommand.Run.class, GcCommand.Status.class})
 final class GcCommand {
-  record Garbage(String branch, String id) {}
+  private static final int IDS_SHOWN = 5;
 
+  record Garbage(String branch, String id) {
+    static List<Garbage> of(List<GarbageEntity> entities) {
+      return entities.stream().map(each -> new Garbage(each.getBranch(), each.getId())).toList();
+    }
+  }
+
+  record Removed(String branch, long entities, long stampBefore, List<String> ids) {
+    static Removed of(Removal removal) {
+      return new Removed(
+          removal.getBranch(),
+          removal.getEntities(),
+          removal.getStampBefore(),
+          removal.getIdsList());
+    }
+  }
+
+  record RecentPass(String started, long collected, List<Removed> removed) {
+    static RecentPass of(Pass pass) {
+      return new RecentPass(
+          GcCommand.started(pass),
+          pass.getCollected(),
+          pass.getRemovalsList().stream().map(Removed::of).toList());
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record Report(
       long collected,
       long deferred,
@@ -33,13 +62,11 @@ final class GcCommand {
       long links,
       double markSeconds,
       int workers,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Garbage> garbage) {
+      @Nullable List<Garbage> garbage,
+      @Nullable Long notYetDue,
+      @Nullable List<Garbage> unreachable) {
 
     static Report of(Pass pass) {
-      List<Garbage> garbage =
-          pass.getGarbageList().stream()
-              .map(entity -> new Garbage(entity.getBranch(), entity.getId()))
-              .toList();
       return new Report(
           pass.getCollected(),
           pass.getDeferred(),
@@ -48,7 +75,9 @@ final class GcCommand {
           pass.getLinks(),
           pass.getMarkSeconds(),
           pass.getWorkers(),
-          pass.getDryRun() ? garbage : null);
+          pass.getDryRun() ? Garbage.of(pass.getGarbageList()) : null,
+          pass.getDryRun() ? pass.getNotYetDue() : null,
+          pass.getDryRun() ? Garbage.of(pass.getUnreachableList()) : null);
     }
   }
 
@@ -57,7 +86,9 @@ final class GcCommand {
     @Mixin private Output output;
     @Mixin private ClientOptions client;
 
-    @Option(names = "--dry-run", description = "List what would go, and change nothing.")
+    @Option(
+        names = "--dry-run",
+        description = "List what would go, now or later, and change nothing.")
     private boolean dryRun;
 
     @Override
@@ -93,12 +124,13 @@ final class GcCommand {
     }
   }
 
-  @Command(name = "status", description = "Show the running pass and the last one.")
+  @Command(name = "status", description = "Show the passes, and what recent ones removed.")
   static final class Status implements Callable<Integer> {
     @Mixin private Output output;
     @Mixin private ClientOptions client;
 
-    record Passes(@Nullable Report running, @Nullable Report last, String problem) {}
+    record Passes(
+        @Nullable Report running, @Nullable Report last, String problem, List<RecentPass> recent) {}
 
     @Override
     public Integer call() throws IOException {
@@ -113,12 +145,14 @@ final class GcCommand {
           new Passes(
               status.hasRunning() ? Report.of(status.getRunning()) : null,
               status.hasLast() ? Report.of(status.getLast()) : null,
-              problem),
-          "Now: %s\nLast pass: %s\n%s"
+              problem,
+              status.getRecentList().stream().map(RecentPass::of).toList()),
+          "Now: %s\nLast pass: %s\n%s%s"
               .formatted(
                   status.hasRunning() ? progress(status.getRunning()) : "no pass is running",
                   status.hasLast() ? summary(status.getLast()) : "none yet",
-                  problem.isEmpty() ? "" : "It did not finish: " + problem));
+                  problem.isEmpty() ? "" : "It did not finish: " + problem + "\n",
+                  history(status.getRecentList())));
       return 0;
     }
   }
@@ -151,13 +185,44 @@ final class GcCommand {
   }
 
   private static String listing(Pass pass) {
+    String due = listing(pass.getGarbageList(), pass.getCollected(), "", "would be collected");
+    return pass.getNotYetDue() == 0
+        ? due
+        : due
+            + listing(
+                pass.getUnreachableList(),
+                pass.getNotYetDue(),
+                "\tnot yet due",
+                "will follow unless linked again or kept");
+  }
+
+  private static String listing(List<GarbageEntity> listed, long count, String note, String fate) {
     StringBuilder text = new StringBuilder();
-    pass.getGarbageList()
-        .forEach(entity -> text.append(entity.getBranch() + "\t" + entity.getId() + "\n"));
-    String cut =
-        pass.getGarbageCount() < pass.getCollected()
-            ? "; the first %,d are listed".formatted(pass.getGarbageCount())
-            : "";
-    return text + Words.entities(pass.getCollected()) + " would be collected" + cut + ".";
+    listed.forEach(entity -> text.append(entity.getBranch() + "\t" + entity.getId() + note + "\n"));
+    String cut = listed.size() < count ? "; the first %,d are listed".formatted(listed.size()) : "";
+    return text + Words.entities(count) + " " + fate + cut + ".\n";
+  }
+
+  private static String history(List<Pass> recent) {
+    StringBuilder text = new StringBuilder(recent.isEmpty() ? "" : "Recently removed:\n");
+    for (Pass pass : recent) {
+      text.append("  %s  %s\n".formatted(started(pass), Words.entities(pass.getCollected())));
+      for (Removal removal : pass.getRemovalsList()) {
+        List<String> ids = removal.getIdsList().stream().limit(IDS_SHOWN).toList();
+        text.append(
+            "    %,d from %s@%d: %s%s\n"
+                .formatted(
+                    removal.getEntities(),
+                    removal.getBranch(),
+                    removal.getStampBefore(),
+                    String.join(" ", ids),
+                    ids.size() < removal.getEntities() ? " ..." : ""));
+      }
+    }
+    return text.toString();
+  }
+
+  private static String started(Pass pass) {
+    return Instant.ofEpochMilli(pass.getStartedUnixMillis()).toString();
   }
 }

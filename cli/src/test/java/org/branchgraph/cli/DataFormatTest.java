@@ -8,11 +8,13 @@ import static org.branchgraph.client.Isolation.STRONG;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.Entity;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +58,28 @@ class DataFormatTest {
   @AfterEach
   void stop() {
     cluster.down();
+  }
+
+  @Test
+  void whatTheFirstReleaseImportedIsKeptOnceAndNothingElseIs() {
+    cluster.up();
+    Path config = cluster.clientConfig();
+    Cli.json("gc", "run", "--config", config);
+    try (Database db = cluster.connect()) {
+      assertThat(kept(db.branch("main"))).hasSize(50).doesNotContain("root");
+      assertThat(kept(db.branch("wetter"))).doesNotContain("dam");
+      assertThat(db.branch("main").digest().digest()).isEqualTo(DIGESTS.get("main"));
+
+      Cli.json("release", "--all", "--config", config);
+      cluster.down();
+      cluster.up();
+      Cli.json("gc", "run", "--config", config);
+      assertThat(kept(db.branch("main"))).isEmpty();
+    }
+  }
+
+  private static List<String> kept(Branch branch) {
+    return branch.run(STRONG, tx -> tx.scan(null).filter(Entity::kept).map(Entity::id).toList());
   }
 
   @Test

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -14,13 +13,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
+import org.branchgraph.client.LinkedEntity;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
-import org.branchgraph.client.Traversal;
 import org.branchgraph.pump.Workers;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class Keeper {
   private static final int THREADS = 16;
   private static final int IDS_PER_COMMIT = 2_000;
-  private static final int IDS_PER_STEP = 50;
+  private static final int IDS_PER_STEP = 100;
   private static final int TRIES_MAX = 3;
 
   /** Which entities are meant, given some ids. Root never is. */
   public enum Scope {
     /** Those with the ids. */
     NAMED,
-    /** Those, and all that they reach. */
+    /** Those, and all that they reach, except by way of root. */
     REACHED,
     /** Those, and all that links join to them in either direction, except by way of root. */
     CONNECTED,
@@ -80,8 +78,8 @@ public final class Keeper {
       Iterator<String> selected =
           switch (selection.scope()) {
             case NAMED -> ids.stream().distinct().iterator();
-            case REACHED -> reached(reader, ids);
-            case CONNECTED -> keeper.connected(ids);
+            case REACHED -> keeper.walk(ids, false);
+            case CONNECTED -> keeper.walk(ids, true);
             case ALL ->
                 reader
                     .scan(selection.type())
@@ -93,29 +91,20 @@ public final class Keeper {
     }
   }
 
-  private static Iterator<String> reached(Transaction reader, List<String> starts) {
-    Set<String> seen = new HashSet<>();
-    Function<String, Stream<String>> walk =
-        start -> Stream.concat(Stream.of(start), reader.traverse(Traversal.out(start)));
-    // What a start that was reached reaches has been seen as well.
-    Iterator<String> unseen = Iterators.filter(starts.iterator(), start -> !seen.contains(start));
-    return Iterators.filter(
-        Iterators.concat(Iterators.transform(unseen, start -> walk.apply(start).iterator())),
-        seen::add);
-  }
-
-  private Iterator<String> connected(List<String> starts) {
+  /** Not a traversal, which has to fit in a node's memory and follows links one way. */
+  private Iterator<String> walk(List<String> starts, boolean bothWays) {
     Set<String> seen = ConcurrentHashMap.newKeySet();
     seen.addAll(starts);
     seen.add(ROOT);
-    progress.begin("connected entities found", 0);
+    progress.begin("entities found", 0);
     for (List<String> level = starts; !level.isEmpty(); ) {
       List<String> next = Collections.synchronizedList(new ArrayList<>());
       Workers.threads(THREADS)
           .forEach(
               Lists.partition(level, IDS_PER_STEP),
               ids -> {
-                next.addAll(workspace.run(tx -> neighbours(tx, ids)).filter(seen::add).toList());
+                next.addAll(
+                    workspace.run(tx -> neighbours(tx, ids, bothWays)).filter(seen::add).toList());
                 progress.add(ids.size());
               });
       level = next;
@@ -123,11 +112,14 @@ public final class Keeper {
     return seen.iterator();
   }
 
-  private static Stream<String> neighbours(Transaction transaction, List<String> ids) {
+  private static Stream<String> neighbours(
+      Transaction transaction, List<String> ids, boolean bothWays) {
     Stream.Builder<String> found = Stream.builder();
-    for (String id : ids) {
-      transaction.linksFrom(id).forEach(link -> found.add(link.target()));
-      transaction.linksTo(id).forEach(link -> found.add(link.source()));
+    for (Optional<LinkedEntity> entity : transaction.getLinked(ids, false)) {
+      entity.ifPresent(linked -> linked.links().forEach(link -> found.add(link.target())));
+    }
+    if (bothWays) {
+      ids.forEach(id -> transaction.linksTo(id).forEach(link -> found.add(link.source())));
     }
     return found.build();
   }

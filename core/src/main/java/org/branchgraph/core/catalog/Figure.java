@@ -8,7 +8,9 @@ public enum Figure {
   CLUSTER_ID,
   RETENTION,
   HORIZON,
-  LAST_SHARD_ID;
+  LAST_SHARD_ID,
+  /** 1 if every import has kept its entities. Release 0.1.0 kept none. */
+  IMPORTS_KEPT;
 
   /** 0 if it was never set. */
   public long in(CatalogView view) {

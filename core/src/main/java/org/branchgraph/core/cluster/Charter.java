@@ -41,6 +41,7 @@ public final class Charter {
   void write(Catalog.Update update, long clusterId) {
     Figure.CLUSTER_ID.set(update, clusterId);
     Figure.RETENTION.set(update, rules.getRetentionMillis() * Stamps.MILLISECOND);
+    Figure.IMPORTS_KEPT.set(update, 1);
     update.put(Roster.RULES, "", rules);
     for (NodeRow node : nodes) {
       Roster.put(

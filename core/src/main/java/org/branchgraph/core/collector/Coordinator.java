@@ -9,7 +9,6 @@ import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.prune.Burials;
 import org.branchgraph.core.collector.prune.Horizons;
@@ -36,18 +35,17 @@ final class Coordinator {
   /** A request is answered after this long, with how far its pass has come. */
   static final long WAIT_MILLIS = 500;
 
-  private static final Table<Pass> LAST_PASS = new Table<>("pass", Pass.parser());
   private static final long TICK_MILLIS = 1000;
   private static final long PAUSE_MILLIS_MIN = 20_000;
   private static final long PAUSE_MILLIS_MAX = 3_600_000;
   private static final int PAUSE_PER_PASS = 20;
-  private static final long UPDATE_MILLIS = 2000;
   private static final int REQUESTS_REMEMBERED = 256;
 
   private final Gateway gateway;
   private final Lane lane;
   private final Fences fences;
   private final Horizons horizons;
+  private final PassLog log;
   private final SequencedMap<Long, PassRun> requests = new LinkedHashMap<>();
 
   /** The running pass, then at most one of each kind that waits. */
@@ -63,6 +61,7 @@ final class Coordinator {
     lane = gateway.lane();
     fences = new Fences(gateway);
     horizons = new Horizons(gateway, fences);
+    log = new PassLog(gateway);
     horizonRest = lane.deadline(0);
   }
 
@@ -82,6 +81,7 @@ final class Coordinator {
     whileSeated(this::startPassIfDue);
     whileSeated(this::raiseHorizonIfDue);
     whileSeated(this::buryIfDue);
+    lane.every(TICK_MILLIS, this::logRunningPass);
   }
 
   private void whileSeated(Runnable job) {
@@ -120,11 +120,13 @@ final class Coordinator {
   private CollectionStatus status() {
     CatalogView catalog = gateway.catalog().view();
     CollectionStatus.Builder status =
-        CollectionStatus.newBuilder().setCoordinator(gateway.rpc().self());
+        CollectionStatus.newBuilder()
+            .setCoordinator(gateway.rpc().self())
+            .addAllRecent(log.recent());
     if (!passes.isEmpty()) {
-      status.setRunning(passes.element().status().toBuilder().clearGarbage());
+      status.setRunning(passes.element().status().toBuilder().clearGarbage().clearUnreachable());
     }
-    Pass last = catalog.get(LAST_PASS, "");
+    Pass last = log.last();
     if (last != null) {
       status.setLast(last);
     }
@@ -137,7 +139,7 @@ final class Coordinator {
   /** A pass that has not begun yet. */
   private PassRun enqueue(boolean dryRun) {
     for (PassRun waiting : passes.stream().skip(1).toList()) {
-      if (waiting.status().getDryRun() == dryRun) {
+      if (waiting.isDryRun() == dryRun) {
         return waiting;
       }
     }
@@ -154,25 +156,27 @@ final class Coordinator {
       PassRun pass = passes.element();
       pass.run(markBytes, this::raiseHorizon);
       markBytes = pass.markBytes();
-      if (!pass.status().getDryRun()) {
+      if (!pass.isDryRun()) {
         idleSinceMillis = Stamps.toUnixMillis(gateway.clock().now());
-        lane.start(() -> record(pass.status())).settle();
+        log.note(pass.status());
+        lane.start(log::save).settle();
       }
       passes.remove().ended.complete(Done.DONE);
     }
   }
 
-  private void record(Pass pass) {
-    gateway
-        .catalog()
-        .change(lane.deadline(UPDATE_MILLIS), update -> update.put(LAST_PASS, "", pass));
+  private void logRunningPass() {
+    if (!passes.isEmpty() && !passes.element().isDryRun()) {
+      log.note(passes.element().status());
+    }
+    log.save();
   }
 
   /** Garbage ripens no faster than retention, and passes take a twentieth of the time at most. */
   private void startPassIfDue() {
     CatalogView catalog = gateway.catalog().view();
     long now = Stamps.toUnixMillis(gateway.clock().now());
-    Pass last = catalog.get(LAST_PASS, "");
+    Pass last = log.last();
     long tookMillis = last == null ? 0 : (long) (1000 * last.getSeconds());
     if (last != null) {
       idleSinceMillis = Math.max(idleSinceMillis, last.getStartedUnixMillis() + tookMillis);
@@ -181,7 +185,8 @@ final class Coordinator {
     }
     long pause = Math.clamp(retentionMillis() / 4, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
     long workMillis = last == null ? 0 : (long) (1000 * last.getMarkSeconds());
-    if (passes.isEmpty() && now - idleSinceMillis >= Math.max(pause, PAUSE_PER_PASS * workMillis)) {
+    boolean due = now - idleSinceMillis >= Math.max(pause, PAUSE_PER_PASS * workMillis);
+    if (passes.isEmpty() && (due || ImportMigration.isDue(catalog))) {
       enqueue(false);
     }
   }

@@ -1,17 +1,23 @@
 package org.branchgraph.core.collector;
 
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.Mark;
 import org.branchgraph.core.collector.mark.Suspects;
 import org.branchgraph.core.collector.mark.WorkerState;
+import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -27,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class PassRun {
   private static final int ATTEMPTS = 4;
   private static final int SWEEPS_AT_ONCE = 48;
+  private static final long CALL_MILLIS = 10_000;
 
   /** How long a sweep waits for open transactions, until all of a pass's have waited so long. */
   private static final long FENCE_MILLIS = 1500;
@@ -40,6 +47,7 @@ final class PassRun {
   private final Fences fences;
   private final Budget budget;
   private final Pass.Builder pass = Pass.newBuilder();
+  private final Removals removals = new Removals();
   private long beganNanos;
   private long fenceMillis;
   private long oldestSnapshot = Long.MAX_VALUE;
@@ -57,7 +65,11 @@ final class PassRun {
     if (pass.getPhase() != Pass.Phase.QUEUED && pass.getPhase() != Pass.Phase.DONE) {
       pass.setSeconds(secondsSince(beganNanos));
     }
-    return pass.build();
+    return pass.clearRemovals().addAllRemovals(removals.largest()).build();
+  }
+
+  boolean isDryRun() {
+    return pass.getDryRun();
   }
 
   /** The horizon must stay below what the sweeps are reading. */
@@ -83,7 +95,7 @@ final class PassRun {
     oldestSnapshot = Long.MAX_VALUE;
     if (failure != null) {
       pass.setProblem(failure.getMessage());
-    } else if (!pass.getDryRun()) {
+    } else if (!isDryRun()) {
       pass.setPhase(Pass.Phase.PRUNING);
       lane.start(prune).settle();
     }
@@ -95,33 +107,63 @@ final class PassRun {
   }
 
   private void attempt() {
-    pass.setPhase(Pass.Phase.SCANNING).clearDeferred().clearBranchesSwept().clearGarbage();
-    pass.setCollected(pass.getDryRun() ? 0 : pass.getCollected());
+    pass.setPhase(Pass.Phase.SCANNING).clearDeferred();
     if (!gateway.clock().isAgreed()) {
       throw UNAVAILABLE.because("the nodes have not agreed on the time yet; try again");
     }
-    long old = gateway.clock().now() - gateway.catalog().view().retention();
     // A copy that lacks a new fork would not know what that fork keeps.
-    gateway.catalog().refresh(lane.deadline(FENCE_MILLIS_IN_ALL / 3));
-    while (true) {
-      List<String> workers = chooseWorkers();
-      try (Mark mark = new Mark(gateway, workers, old)) {
+    CatalogView catalog = gateway.catalog().refresh(lane.deadline(CALL_MILLIS));
+    if (ImportMigration.isDue(catalog)) {
+      oldestSnapshot = gateway.clock().now();
+      ImportMigration.run(gateway);
+    }
+    long old = gateway.clock().now() - catalog.retention();
+    if (isDryRun()) {
+      dryRun(old, catalog);
+    } else {
+      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepRecords(), Gate.oneAtATime(), pass);
+      markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, advice, terms));
+    }
+  }
+
+  /**
+   * What is not yet due takes a second mark, for which only what changes under it is young. Forks
+   * come and go, so a third finds what main has lost and only they still reach.
+   */
+  private void dryRun(long old, CatalogView catalog) {
+    DryRun run = new DryRun(gateway, pass);
+    markAndVisit(old, 0, pass, (branch, advice) -> run.list(branch, advice, true));
+    BiConsumer<Branch, Advice> notYetDue = (branch, advice) -> run.list(branch, advice, false);
+    Branch main = requireNonNull(catalog.branchNamed(Charter.MAIN));
+    long now = Math.max(latestStamp(main), gateway.clock().now());
+    markAndVisit(now, 0, Pass.newBuilder(), notYetDue);
+    if (catalog.branches().count() > 1) {
+      markAndVisit(now, main.getId(), Pass.newBuilder(), notYetDue);
+    }
+  }
+
+  /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
+  private void markAndVisit(
+      long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
+    for (long expectedBytes = markBytes; ; ) {
+      List<String> workers = chooseWorkers(expectedBytes);
+      try (Mark mark = new Mark(gateway, workers, old, alone)) {
         long began = lane.nanos();
-        WorkerState state = mark.run(this::noteProgress);
-        pass.setWorkers(workers.size()).setMarkSeconds(secondsSince(began));
+        WorkerState state = mark.run(progress -> noteProgress(progress, report));
+        report.setWorkers(workers.size()).setMarkSeconds(secondsSince(began));
+        expectedBytes = state.getOverflowed() ? overflow(workers.size()) : state.getBytes();
+        markBytes = alone == 0 ? expectedBytes : markBytes;
         if (!state.getOverflowed()) {
-          markBytes = state.getBytes();
-          sweepAll(mark, old);
+          visitAll(mark, report, visitor);
           return;
         }
-        markBytes = overflow(workers.size());
       }
     }
   }
 
   /** As few as will do, since links between workers cost messages: this node, and then any. */
-  private List<String> chooseWorkers() {
-    long wanted = Math.ceilDiv(markBytes + markBytes / 4 + 1, budget.markBytes());
+  private List<String> chooseWorkers(long bytes) {
+    long wanted = Math.ceilDiv(bytes + bytes / 4 + 1, budget.markBytes());
     List<String> workers = new ArrayList<>(wanted > 1 ? fences.poll().answered() : List.of());
     workers.remove(gateway.rpc().self());
     Collections.shuffle(workers, lane.random());
@@ -138,28 +180,30 @@ final class PassRun {
     return workers * budget.markBytes() * 3 / 2;
   }
 
-  private void noteProgress(WorkerState state) {
-    pass.setPhase(state.getLoaded() ? Pass.Phase.MARKING : Pass.Phase.SCANNING);
-    pass.setEntities(state.getEntities()).setLinks(state.getLinks());
+  private static void noteProgress(WorkerState state, Pass.Builder report) {
+    report.setPhase(state.getLoaded() ? Pass.Phase.MARKING : Pass.Phase.SCANNING);
+    report.setEntities(state.getEntities()).setLinks(state.getLinks());
   }
 
   /** One branch's trouble does not stop the others' sweeps. */
-  private void sweepAll(Mark mark, long old) {
+  private void visitAll(Mark mark, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     List<Suspects> branches = List.copyOf(mark.suspects());
-    pass.setPhase(Pass.Phase.SWEEPING).setBranches(branches.size());
+    report.setPhase(Pass.Phase.SWEEPING).setBranches(branches.size()).clearBranchesSwept();
     oldestSnapshot = gateway.clock().now();
-    Sweep.Terms terms = new Sweep.Terms(old, budget.sweepRecords(), Gate.oneAtATime(), pass);
     List<Failure> failures = new ArrayList<>();
     Parallel.forEach(
         lane,
         branches,
         SWEEPS_AT_ONCE,
         suspects -> {
-          Failure failure = lane.start(() -> sweep(mark, suspects, terms)).settle();
+          Branch branch = liveBranch(suspects.layer());
+          Advice advice = new MarkAdvice(mark, suspects);
+          Failure failure =
+              branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
           if (failure != null && liveBranch(suspects.layer()) != null) {
             failures.add(failure);
           }
-          pass.setBranchesSwept(pass.getBranchesSwept() + 1);
+          report.setBranchesSwept(report.getBranchesSwept() + 1);
         });
     if (!failures.isEmpty()) {
       throw UNAVAILABLE.because(
@@ -168,12 +212,15 @@ final class PassRun {
     }
   }
 
-  private void sweep(Mark mark, Suspects suspects, Sweep.Terms terms) {
-    Branch branch = liveBranch(suspects.layer());
-    if (branch != null) {
-      MarkAdvice advice = new MarkAdvice(mark, suspects);
-      new Sweep(gateway, branch, advice, stamp -> fence(branch.getId(), stamp), terms).run();
-    }
+  private void sweep(Branch branch, Advice advice, Sweep.Terms terms) {
+    long before = latestStamp(branch);
+    LongUnaryOperator fence = stamp -> fence(branch.getId(), stamp);
+    new Sweep(gateway, branch, advice, fence, ids -> removals.add(branch, before, ids), terms)
+        .run();
+  }
+
+  private long latestStamp(Branch branch) {
+    return gateway.views().latest(branch, lane.deadline(CALL_MILLIS)).stamp();
   }
 
   private @Nullable Branch liveBranch(int id) {

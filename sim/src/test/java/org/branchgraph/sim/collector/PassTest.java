@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.GarbageEntity;
 import org.branchgraph.api.Pass;
+import org.branchgraph.api.Removal;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Column;
@@ -56,6 +57,96 @@ class PassTest {
               .extracting(GarbageEntity::getId)
               .containsExactlyInAnyOrder("a", "b");
           assertThat(scene.stored(Column.GRAPH, key -> true)).isEqualTo(stored);
+        });
+  }
+
+  @Test
+  void dryRunAlsoListsWhatIsNotYetDue() {
+    Scene.play(
+        8,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "root>a>b>c", "old", "root>shared>below", "kept>held");
+          scene.main.write(tx -> tx.keep("kept"));
+          SimBranch fork = scene.main.fork("fork");
+          scene.age();
+          cut(scene.main, "root", "a");
+          cut(fork, "root", "a");
+          draw(fork, "new");
+          cut(scene.main, "root", "shared");
+          Pass pass = scene.pass(true);
+          assertThat(pass.getGarbageList()).extracting(GarbageEntity::getId).containsExactly("old");
+          assertThat(pass.getUnreachableList())
+              .extracting(each -> each.getBranch() + " " + each.getId())
+              .containsExactlyInAnyOrder(
+                  "main a",
+                  "main b",
+                  "main c",
+                  "main shared",
+                  "main below",
+                  "fork a",
+                  "fork b",
+                  "fork c",
+                  "fork new");
+          assertThat(pass.getNotYetDue()).isEqualTo(9);
+        });
+  }
+
+  @Test
+  void dryRunCountsAComponentLargerThanASweepCouldHold() {
+    Scene.play(
+        1,
+        Scene.SPEC.withRules(rules -> rules.setCollectorBytes(60_000)),
+        scene -> {
+          draw(scene.main, chain("n", 600));
+          assertThat(scene.pass(true).getNotYetDue()).isEqualTo(600);
+          scene.age();
+          assertThat(scene.pass(true).getCollected()).isEqualTo(600);
+        });
+  }
+
+  @Test
+  void recordOfRemovalsOutlivesIdlePassesAndTheCoordinator() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, chain("n", 150));
+          draw(scene.main.fork("fork"), "x");
+          scene.age();
+          scene.collect();
+          List<Removal> removals = scene.status().getRecent(0).getRemovalsList();
+          assertThat(removals).extracting(Removal::getBranch).containsExactly("main", "fork");
+          assertThat(removals.getFirst().getEntities()).isEqualTo(150);
+          assertThat(removals.getFirst().getIdsList())
+              .hasSize(100)
+              .allMatch(id -> id.startsWith("n"));
+          assertThat(Scene.entitiesAt(scene.main, removals.getFirst().getStampBefore()))
+              .hasSize(150);
+          assertThat(removals.getLast().getIdsList()).containsExactly("x");
+
+          scene.collect();
+          scene.cluster.nodes().forEach(SimNode::crash);
+          scene.cluster.nodes().forEach(SimNode::start);
+          scene.cluster.awaitHealthy();
+          assertThat(scene.status().getRecentList())
+              .extracting(Pass::getRemovalsList)
+              .containsExactly(removals);
+        });
+  }
+
+  @Test
+  void recordOfRemovalsForgetsTheOldestPasses() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          for (int i = 0; i < 50; i++) {
+            draw(scene.main, "n" + i);
+            scene.age();
+            scene.collect();
+          }
+          List<Pass> recent = scene.status().getRecentList();
+          assertThat(recent).hasSize(48);
+          assertThat(recent.getFirst().getRemovals(0).getIdsList()).containsExactly("n49");
         });
   }
 

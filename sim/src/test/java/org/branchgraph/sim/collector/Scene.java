@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.branchgraph.api.CollectionStatus;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.GetCollectionRequest;
@@ -137,8 +138,12 @@ final class Scene {
   }
 
   Pass lastPass() {
+    return status().getLast();
+  }
+
+  CollectionStatus status() {
     GetCollectionRequest request = GetCollectionRequest.getDefaultInstance();
-    return client.call(CollectorGrpc.getGetCollectionMethod(), request).getLast();
+    return client.call(CollectorGrpc.getGetCollectionMethod(), request);
   }
 
   /** Sweeps on the word of a mark that missed these entities. */
@@ -163,6 +168,7 @@ final class Scene {
                     gateway.lane().on(world.lane(), () -> done(behindFence)).await();
                     return fenced;
                   },
+                  removed -> {},
                   new Sweep.Terms(old, 100_000, Gate.oneAtATime(), pass))
               .run();
         };

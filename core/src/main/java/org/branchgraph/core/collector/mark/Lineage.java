@@ -15,8 +15,17 @@ final class Lineage {
   private final Int2ObjectMap<Branch> branches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<List<Branch>> forks = new Int2ObjectOpenHashMap<>();
 
-  static Lineage of(CatalogView catalog) {
-    return new Lineage(catalog.branches().toList());
+  /** Unless {@code alone} is 0, all branches but that one count as deleted. */
+  static Lineage of(CatalogView catalog, int alone) {
+    return new Lineage(
+        catalog
+            .branches()
+            .map(
+                each ->
+                    alone == 0 || each.getId() == alone
+                        ? each
+                        : each.toBuilder().setDeletedAt(1).build())
+            .toList());
   }
 
   Lineage(Collection<Branch> all) {

@@ -30,11 +30,15 @@ public final class Mark implements AutoCloseable {
   private final MarkPlan plan;
   private boolean closed;
 
-  /** Versions above {@code old} are young, and make their entities roots. */
-  public Mark(Gateway gateway, List<String> workers, long old) {
+  /**
+   * @param old versions above this stamp are young, and make their entities roots
+   * @param alone the one branch to mark as if there were no others, or 0 for all
+   */
+  public Mark(Gateway gateway, List<String> workers, long old, int alone) {
     this.gateway = gateway;
     long id = gateway.lane().random().nextLong();
-    plan = MarkPlan.newBuilder().setId(id).addAllWorkers(workers).setOld(old).build();
+    plan =
+        MarkPlan.newBuilder().setId(id).addAllWorkers(workers).setOld(old).setAlone(alone).build();
   }
 
   /**

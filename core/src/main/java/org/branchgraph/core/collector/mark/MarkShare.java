@@ -63,7 +63,10 @@ final class MarkShare {
     this.bytesMax = bytesMax;
     index = plan.getWorkersList().indexOf(gateway.rpc().self());
     catalog = gateway.catalog().view();
-    graph = lane.offload(() -> new MarkGraph(Lineage.of(catalog), index, plan.getWorkersCount()));
+    graph =
+        lane.offload(
+            () ->
+                new MarkGraph(Lineage.of(catalog, plan.getAlone()), index, plan.getWorkersCount()));
     tracing = lane.start(this::loadAndTrace);
   }
 
@@ -154,7 +157,8 @@ final class MarkShare {
             .setTo(shard.getTo())
             .setSlice(index)
             .setSlices(plan.getWorkersCount())
-            .setOld(plan.getOld());
+            .setOld(plan.getOld())
+            .setAlone(plan.getAlone());
     return ScanRanges.from(request.build(), shard.getFrom());
   }
 

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas on one lane do for a mark. They read whatever the store has at the moment. */
 public final class ScanService {
+  private record Terms(long old, int alone) {}
+
   private final Gateway gateway;
   private final Replicas replicas;
   private final Store store;
   private final Pace pace;
   private @Nullable Promise<Lineage> lineage;
-  private long lineageFor;
+  private @Nullable Terms lineageFor;
 
   public ScanService(Gateway gateway, Replicas replicas, Store store, Pace pace) {
     this.gateway = gateway;
@@ -37,7 +39,7 @@ public final class ScanService {
 
   private ScanPage scan(Replica replica, ScanRequest request) {
     byte[] from = request.getFrom().toByteArray();
-    Lineage branches = lineage(request.getOld());
+    Lineage branches = lineage(new Terms(request.getOld(), request.getAlone()));
     replica.requireHolds(Walk.position(from));
     long end = Math.min(request.getTo(), replica.shard().getTo());
     return pace.run(
@@ -49,9 +51,9 @@ public final class ScanService {
         });
   }
 
-  /** Built once for each pass. */
-  private Lineage lineage(long pass) {
-    if (lineage == null || lineageFor != pass) {
+  /** Built once for each mark. */
+  private Lineage lineage(Terms terms) {
+    if (lineage == null || !terms.equals(lineageFor)) {
       CatalogView catalog = gateway.catalog().view();
       lineage =
           gateway
@@ -59,9 +61,9 @@ public final class ScanService {
               .offload(
                   () -> {
                     store.settle();
-                    return Lineage.of(catalog);
+                    return Lineage.of(catalog, terms.alone());
                   });
-      lineageFor = pass;
+      lineageFor = terms;
     }
     return lineage.await();
   }

@@ -9,8 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import org.branchgraph.api.GarbageEntity;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.runtime.Done;
@@ -23,7 +23,6 @@ public final class Sweep {
   private static final int RECORDS_PER_COMMIT = 1000;
   private static final int COMMITS_AT_ONCE = 3;
   private static final int SMALL_SURVEYS_IN_MEMORY = 64;
-  private static final int LISTED_MAX = 10_000;
 
   /**
    * What all of a pass's sweeps have in common.
@@ -31,13 +30,14 @@ public final class Sweep {
    * @param old versions above this stamp are young
    * @param recordsMax the most records to hold in memory, and so to remove in one commit
    * @param largeRounds lets one sweep at a time come near that many
-   * @param pass says whether this is a dry run, and takes the counts
+   * @param pass takes the counts
    */
   public record Terms(long old, long recordsMax, Gate largeRounds, Pass.Builder pass) {}
 
   private final BranchAccess branch;
   private final Advice advice;
   private final LongUnaryOperator fence;
+  private final Consumer<List<String>> removals;
   private final Terms terms;
   private final Pass.Builder pass;
   private final Flags flags;
@@ -48,12 +48,19 @@ public final class Sweep {
 
   /**
    * @param fence tries to fence the branch at a stamp, and returns the stamp that it reached
+   * @param removals is told the ids of the entities as they go
    */
   public Sweep(
-      Gateway gateway, Branch branch, Advice advice, LongUnaryOperator fence, Terms terms) {
+      Gateway gateway,
+      Branch branch,
+      Advice advice,
+      LongUnaryOperator fence,
+      Consumer<List<String>> removals,
+      Terms terms) {
     this.branch = new BranchAccess(gateway, branch);
     this.advice = advice;
     this.fence = fence;
+    this.removals = removals;
     this.terms = terms;
     pass = terms.pass();
     flags = new Flags(this.branch);
@@ -71,10 +78,8 @@ public final class Sweep {
         terms.largeRounds().pass(() -> largeRound(survey, seeds));
       }
     }
-    if (!pass.getDryRun()) {
-      Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
-          .forEachRemaining(flags::liftFrom);
-    }
+    Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
+        .forEachRemaining(flags::liftFrom);
   }
 
   /** Sweeps the components that fit in memory, and then slices the largest that does not. */
@@ -130,10 +135,7 @@ public final class Sweep {
     Findings.spareLinked(members);
     List<Component> components = Component.among(members);
     List<Candidate> doomed = Component.membersOf(components);
-    if (pass.getDryRun()) {
-      doomed.stream().filter(each -> counted.add(each.id)).forEach(this::list);
-      return 0;
-    } else if (doomed.isEmpty()) {
+    if (doomed.isEmpty()) {
       return 0;
     }
     flags.condemn(findings, doomed);
@@ -144,13 +146,6 @@ public final class Sweep {
         components.stream().collect(partitioningBy(each -> each.flaggedSince() <= fenced));
     defer(Component.membersOf(byReadiness.getOrDefault(false, List.of())));
     return delete(findings, byReadiness.getOrDefault(true, List.of()), fenced);
-  }
-
-  private void list(Candidate garbage) {
-    pass.setCollected(pass.getCollected() + 1);
-    if (pass.getGarbageCount() < LISTED_MAX) {
-      pass.addGarbage(GarbageEntity.newBuilder().setBranch(branch.name()).setId(garbage.id));
-    }
   }
 
   private void defer(List<Candidate> deferred) {
@@ -171,6 +166,7 @@ public final class Sweep {
         batch -> {
           List<String> removed = deletion.delete(batch);
           removed.forEach(id -> findings.candidate(id).state = Candidate.State.ABSENT);
+          removals.accept(removed);
           pass.setCollected(pass.getCollected() + removed.size());
           pass.setRescued(pass.getRescued() + Component.membersOf(batch).size() - removed.size());
         });

@@ -1,0 +1,125 @@
+package org.branchgraph.core.collector;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.GarbageEntity;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Pass;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.sweep.Advice;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** Counts and lists what marks leave unmarked, each entity for the first mark that does. */
+final class DryRun {
+  private static final int LISTED_MAX = 10_000;
+  private static final int IDS_AT_ONCE = 2000;
+  private static final long CALL_MILLIS = 15_000;
+
+  private final Gateway gateway;
+  private final Pass.Builder pass;
+
+  /** By branch, the hashes of the ids. */
+  private final Int2ObjectMap<LongSet> counted = new Int2ObjectOpenHashMap<>();
+
+  DryRun(Gateway gateway, Pass.Builder pass) {
+    this.gateway = gateway;
+    this.pass = pass.clearCollected().clearGarbage().clearNotYetDue().clearUnreachable();
+  }
+
+  /** Says what the branch's sweep would take up. */
+  void list(Branch branch, Advice advice, boolean due) {
+    new Listing(branch, advice, due).run();
+  }
+
+  /** One branch under one mark. */
+  private final class Listing {
+    private final Branch branch;
+    private final Advice advice;
+    private final boolean due;
+    private final LongSet met = new LongOpenHashSet();
+    private final List<String> unread = new ArrayList<>();
+
+    Listing(Branch branch, Advice advice, boolean due) {
+      this.branch = branch;
+      this.advice = advice;
+      this.due = due;
+    }
+
+    void run() {
+      Iterators.partition(advice.seeds(), IDS_AT_ONCE)
+          .forEachRemaining(
+              seeds -> {
+                seeds.forEach(this::meet);
+                while (!unread.isEmpty()) {
+                  List<String> last =
+                      unread.subList(Math.max(0, unread.size() - IDS_AT_ONCE), unread.size());
+                  List<String> ids = List.copyOf(last);
+                  last.clear();
+                  meetNeighbours(ids);
+                }
+              });
+    }
+
+    private void meet(String id) {
+      byte[] bytes = id.getBytes(UTF_8);
+      long hash = Keys.wideHash(bytes, 0, bytes.length);
+      if (counted.computeIfAbsent(branch.getId(), unused -> new LongOpenHashSet()).add(hash)) {
+        count(GarbageEntity.newBuilder().setBranch(branch.getName()).setId(id));
+      }
+      // The seeds leave out what a fork inherits and has not written to.
+      if (branch.getParent() != 0 && met.add(hash)) {
+        unread.add(id);
+      }
+    }
+
+    private void count(GarbageEntity.Builder entity) {
+      if (due) {
+        pass.setCollected(pass.getCollected() + 1);
+        if (pass.getGarbageCount() < LISTED_MAX) {
+          pass.addGarbage(entity);
+        }
+      } else {
+        pass.setNotYetDue(pass.getNotYetDue() + 1);
+        if (pass.getUnreachableCount() < LISTED_MAX) {
+          pass.addUnreachable(entity);
+        }
+      }
+    }
+
+    private void meetNeighbours(List<String> ids) {
+      View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
+      List<String> ends = new ArrayList<>();
+      new Reading(gateway)
+          .live(
+              view,
+              Lists.transform(ids, id -> Spans.entity(id, Part.OUT, Part.IN)),
+              (version, index) -> {
+                Link.Builder link = Keys.link(version.getKey());
+                ends.add(
+                    Keys.part(version.getKey()) == Part.OUT ? link.getTarget() : link.getSource());
+                if (ends.size() == IDS_AT_ONCE) {
+                  meetUnmarked(ends);
+                }
+              });
+      meetUnmarked(ends);
+    }
+
+    private void meetUnmarked(List<String> ends) {
+      advice.unmarkedOf(ends).forEach(this::meet);
+      ends.clear();
+    }
+  }
+}
