@@ -8,7 +8,7 @@ import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.catalog.WallTimes;
 
 /** The catalog's tokens. It keeps only their hashes, so that a disk or a backup gives none away. */
 public final class Tokens {
@@ -33,7 +33,7 @@ public final class Tokens {
             .setId(hash.substring(0, ID_LENGTH))
             .setUser(request.getUser())
             .setRole(request.getRole())
-            .setCreatedUnixMillis(Stamps.toUnixMillis(now))
+            .setCreatedUnixMillis(new WallTimes(update.unguarded()).toUnixMillis(now))
             .build();
     TokenRow.Builder row = TokenRow.newBuilder().setInfo(info).setRequestId(request.getRequestId());
     update.put(TABLE, hash, row.build());

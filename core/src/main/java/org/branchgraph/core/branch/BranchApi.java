@@ -14,8 +14,8 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 
 /** The public calls on branches and tags. */
@@ -91,7 +91,7 @@ public final class BranchApi {
     List<Shard> shards = view.shardsOf(id);
     String best =
         shards.size() == 1 ? view.clientAddress(shards.getFirst().getMembers(0).getNode()) : null;
-    long expiry = branch.getExpiresAt();
+    long expiry = gateway.ages().expiry(branch);
     return BranchInfo.newBuilder()
         .setId(id)
         .setGeneration(BranchRef.of(branch).generation())
@@ -103,7 +103,7 @@ public final class BranchApi {
         .setMirror(branch.getMirror())
         .setBestNode(best == null ? "" : best)
         .addAllWriters(branch.getWritersList())
-        .setExpiresUnixMillis(expiry == 0 ? 0 : Stamps.toUnixMillis(expiry))
+        .setExpiresUnixMillis(expiry == 0 ? 0 : new WallTimes(view).toUnixMillis(expiry))
         .build();
   }
 }

@@ -26,6 +26,7 @@ record Forks(Gateway gateway) {
   /** Returns their ids. */
   List<Integer> fork(ForkRequest request, Deadline deadline) {
     check(request);
+    long ttl = Lifecycle.ttl(request.getTtlMillis());
     Branch parent =
         gateway
             .views()
@@ -36,7 +37,6 @@ record Forks(Gateway gateway) {
             .setParent(parent.getId())
             .setForkedAt(point.stamp())
             .setSettledAt(parent.getMirror() ? Math.max(1, point.settledAt()) : point.stamp())
-            .setExpiresAt(Lifecycle.expiry(gateway.clock(), request.getTtlMillis()))
             .build();
     return Receipts.once(
             gateway,
@@ -46,7 +46,8 @@ record Forks(Gateway gateway) {
               if (request.getAt() == 0 && !parent.getMirror() && point.stamp() < update.horizon()) {
                 throw UNAVAILABLE.because("the fork took longer than retention; try again");
               }
-              return add(update, fork, request.getNamesList());
+              Branch mortal = gateway.ages().expireIn(ttl, fork.toBuilder()).build();
+              return add(update, mortal, request.getNamesList());
             })
         .getBranchesList();
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.Duties;
@@ -47,8 +48,10 @@ public final class Janitor {
 
   private void expire() {
     long now = gateway.clock().now();
+    Ages ages = Ages.at(catalog.view(), now);
     Stream<Branch> all = catalog.view().branches();
-    List<Branch> due = lane.offload(() -> all.filter(each -> isDue(each, now)).toList()).await();
+    List<Branch> due =
+        lane.offload(() -> all.filter(each -> isDue(each, ages, now)).toList()).await();
     inBatches(
         due,
         (update, seen) -> {
@@ -58,8 +61,8 @@ public final class Janitor {
         });
   }
 
-  private static boolean isDue(Branch branch, long now) {
-    return branch.getDeletedAt() == 0 && branch.getExpiresAt() != 0 && branch.getExpiresAt() <= now;
+  private static boolean isDue(Branch branch, Ages ages, long now) {
+    return branch.getDeletedAt() == 0 && branch.getExpiresAt() != 0 && ages.expiry(branch) <= now;
   }
 
   private void tellShards() {
@@ -89,7 +92,7 @@ public final class Janitor {
   }
 
   private void discardReceipts() {
-    long oldest = gateway.clock().now() - Receipts.LIFETIME;
+    long oldest = gateway.ages().ago(Receipts.LIFETIME);
     Map<String, Receipt> receipts = catalog.view().rows(Receipts.TABLE, "");
     inBatches(
         Maps.filterValues(receipts, receipt -> receipt.getIssuedAt() < oldest).keySet(),

@@ -15,7 +15,6 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Charter;
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
@@ -33,11 +32,12 @@ public record Lifecycle(Gateway gateway) {
 
   private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
 
-  static long expiry(Clock clock, long ttlMillis) {
+  /** As a difference of stamps. */
+  static long ttl(long ttlMillis) {
     if (ttlMillis < 0 || ttlMillis > TTL_MILLIS_MAX) {
       throw INVALID_ARGUMENT.because("a time to live must be positive, and at most ten years");
     }
-    return ttlMillis == 0 ? 0 : clock.now() + ttlMillis * Stamps.MILLISECOND;
+    return ttlMillis * Stamps.MILLISECOND;
   }
 
   /** Returns the branch's id, as do the other changes. */
@@ -69,7 +69,7 @@ public record Lifecycle(Gateway gateway) {
   }
 
   private Branch lastDeleted(Catalog.Update update, String name) {
-    long oldest = Math.max(update.horizon(), gateway.clock().now() - update.retention());
+    long oldest = Math.max(update.horizon(), gateway.ages().ago(update.retention()));
     return update
         .unguarded()
         .branches()
@@ -84,7 +84,7 @@ public record Lifecycle(Gateway gateway) {
       caller.require(Caller.Role.ADMIN);
       request.getWriters().getUsersList().forEach(TokenApi::checkUser);
     }
-    long expiry = expiry(gateway.clock(), request.getTtlMillis());
+    long ttl = ttl(request.getTtlMillis());
     return gateway
         .catalog()
         .update(
@@ -95,7 +95,7 @@ public record Lifecycle(Gateway gateway) {
               if (request.hasTtlMillis()) {
                 caller.requireWriterOf(branch);
                 requireMortal(branch);
-                altered.setExpiresAt(expiry);
+                gateway.ages().expireIn(ttl, altered);
               }
               if (request.hasWriters()) {
                 altered.clearWriters().addAllWriters(request.getWriters().getUsersList());

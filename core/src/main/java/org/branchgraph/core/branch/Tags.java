@@ -24,6 +24,7 @@ import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
@@ -114,9 +115,11 @@ record Tags(Gateway gateway) {
 
   /** A mirror has only its published stamps, so it gives the last one before the time. */
   private long stampAt(Branch branch, Instant time) {
-    if (time.isAfter(instantOf(gateway.clock().now() + Stamps.SECOND))) {
+    WallTimes times = new WallTimes(gateway.catalog().view());
+    if (time.isAfter(
+        Instant.ofEpochMilli(times.toUnixMillis(gateway.clock().now())).plusSeconds(1))) {
       throw INVALID_ARGUMENT.because(time + " lies in the future");
-    } else if (time.isAfter(instantOf(Stamps.SECOND))) {
+    } else if (time.isAfter(Instant.ofEpochMilli(Stamps.toUnixMillis(Stamps.SECOND)))) {
       long stamp = Stamps.fromUnixMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
       long found =
           branch.getMirror()
@@ -125,8 +128,8 @@ record Tags(Gateway gateway) {
                   .filter(published -> published <= stamp)
                   .max()
                   .orElse(0)
-              : stamp;
-      if (found != 0) {
+              : times.stampAt(time);
+      if (found > 0) {
         return found;
       }
     }
@@ -136,10 +139,6 @@ record Tags(Gateway gateway) {
             + "' keeps nothing from as early as "
             + time
             + "; use a later time, or a tag");
-  }
-
-  private static Instant instantOf(long stamp) {
-    return Instant.EPOCH.plus(Stamps.toUnixMicros(stamp), ChronoUnit.MICROS);
   }
 
   private static @Nullable Instant asTime(String text) {

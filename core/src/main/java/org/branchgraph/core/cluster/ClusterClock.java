@@ -15,6 +15,7 @@ public final class ClusterClock implements Clock {
   private final long startMicros;
   private final long startNanos;
   private volatile long offset;
+  private volatile long wallAheadOfOwn;
   private volatile boolean agreed;
 
   public ClusterClock(Lane lane, LongSupplier wallMicros) {
@@ -45,6 +46,15 @@ public final class ClusterClock implements Clock {
   /** What the machine says now. Unlike {@link #own}, it recovers from being wrong at the start. */
   long wall() {
     return Stamps.fromUnixMicros(wallMicros.getAsLong());
+  }
+
+  /** How far the panel's wall clocks are ahead of the cluster's. */
+  long wallOffset() {
+    return wallAheadOfOwn - offset;
+  }
+
+  void setWallAheadOfOwn(long stamps) {
+    wallAheadOfOwn = stamps;
   }
 
   long offset() {

@@ -74,6 +74,7 @@ public final class Membership {
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
+    new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
     rpc.serve(Survey.REPORT, (slot, request) -> report(request));
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
   }

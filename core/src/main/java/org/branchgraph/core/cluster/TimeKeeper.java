@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
@@ -23,9 +24,8 @@ import org.branchgraph.core.runtime.Stamps;
 
 /**
  * Sets the cluster's clock on this node, by a panel of up to five nodes. A running cluster keeps
- * its time and only drifts towards the panel's wall clocks, so that restarting nodes with wrong
- * clocks cannot age the data. In doubt it takes the lower reading. All figures are offsets from
- * this node's own clock.
+ * its time and only drifts towards the panel's wall clocks, so that nodes with wrong clocks cannot
+ * move it. In doubt it takes the lower reading. All figures are offsets from this node's own clock.
  */
 final class TimeKeeper {
   private static final Method<Empty, ClockReading> READ =
@@ -40,7 +40,10 @@ final class TimeKeeper {
   /** Half a percent of the pause: a node also takes over the steps of those that went before it. */
   private static final long DRIFT_MAX = 10 * Stamps.MILLISECOND;
 
-  private record Samples(List<Long> wall, List<Long> own, List<Long> agreed) {}
+  /** Wall clocks further ahead have jumped, and a drift towards them would age data too fast. */
+  private static final long DRIFT_RANGE = 60 * Stamps.SECOND;
+
+  private record Samples(List<Long> wall, List<Long> own, List<Long> agreed, List<Long> shown) {}
 
   private final Rpc rpc;
   private final Lane lane;
@@ -63,12 +66,14 @@ final class TimeKeeper {
       clock.setOffset(floor);
     }
     rpc.serve(READ, (slot, request) -> reading());
+    catalog.watch(List.of(Ages.HEARTBEAT), () -> lane.execute(() -> adopt(clock.offset())));
   }
 
   private ClockReading reading() {
     long wall = clock.wall();
     return ClockReading.newBuilder()
         .setWall(wall < clock.own() + floor - Stamps.SECOND ? 0 : wall)
+        .setShown(Math.max(0, wall))
         .setOwn(clock.own())
         .setCluster(settled.isDone() ? clock.now() : 0)
         .build();
@@ -137,11 +142,15 @@ final class TimeKeeper {
   }
 
   private void consult(List<String> panel) {
-    Samples samples = new Samples(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Samples samples =
+        new Samples(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     List<Promise<Done>> calls =
         panel.stream().map(node -> lane.start(() -> sample(node, samples))).toList();
     long answers = calls.stream().filter(call -> call.settle() == null).count();
     List<Long> wall = samples.wall();
+    if (samples.shown().size() > panel.size() / 2) {
+      clock.setWallAheadOfOwn(lowerMedian(samples.shown()));
+    }
     if (!samples.agreed().isEmpty()) {
       long offset = lowerMedian(samples.agreed());
       boolean whole = wall.size() == panel.size() && samples.own().size() == panel.size();
@@ -152,14 +161,21 @@ final class TimeKeeper {
   }
 
   private void set(long offset) {
-    clock.setOffset(offset);
+    adopt(offset);
     clock.markAgreed();
     settled.complete(DONE);
   }
 
+  /** A crash can lose the time that this node stored, but not the catalog's heartbeat. */
+  private void adopt(long offset) {
+    long heartbeat = Ages.lastHeartbeat(catalog.view());
+    clock.setOffset(heartbeat == 0 ? offset : Math.max(offset, heartbeat - clock.own()));
+  }
+
   /** Leaps only forward, and only as far as every clock agrees, both now and at its start. */
   private static long drifted(long offset, Samples samples) {
-    long drift = Math.clamp(lowerMedian(samples.wall()) - offset, -DRIFT_MAX, DRIFT_MAX);
+    long behind = lowerMedian(samples.wall()) - offset;
+    long drift = behind > DRIFT_RANGE ? 0 : Math.clamp(behind, -DRIFT_MAX, DRIFT_MAX);
     long leap = Math.min(Collections.min(samples.wall()), Collections.min(samples.own()));
     return Math.max(offset + drift, leap);
   }
@@ -179,6 +195,7 @@ final class TimeKeeper {
           }
         };
     note.accept(samples.wall(), reading.getWall());
+    note.accept(samples.shown(), reading.getShown());
     note.accept(samples.own(), reading.getOwn());
     note.accept(samples.agreed(), reading.getCluster());
   }

@@ -9,6 +9,7 @@ import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.prune.Burials;
 import org.branchgraph.core.collector.prune.Horizons;
@@ -131,7 +132,7 @@ final class Coordinator {
       status.setLast(last);
     }
     if (catalog.horizon() > 0) {
-      status.setHorizonUnixMillis(Stamps.toUnixMillis(catalog.horizon()));
+      status.setHorizonUnixMillis(new WallTimes(catalog).toUnixMillis(catalog.horizon()));
     }
     return status.build();
   }

@@ -117,7 +117,7 @@ final class PassRun {
       oldestSnapshot = gateway.clock().now();
       ImportMigration.run(gateway);
     }
-    long old = gateway.clock().now() - catalog.retention();
+    long old = gateway.ages().ago(catalog.retention());
     if (isDryRun()) {
       dryRun(old, catalog);
     } else {

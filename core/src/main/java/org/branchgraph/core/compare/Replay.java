@@ -18,6 +18,7 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Revision;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -124,7 +125,10 @@ final class Replay {
       newestFirst.addFirst(
           Revision.newBuilder()
               .setStamp(stamp)
-              .setUnixMillis(Stamps.toUnixMillis(stamp))
+              .setUnixMillis(
+                  branch.getMirror()
+                      ? Stamps.toUnixMillis(stamp)
+                      : new WallTimes(gateway.catalog().view()).toUnixMillis(stamp))
               .setBranch(branch.getName())
               .setChange(change)
               .build());

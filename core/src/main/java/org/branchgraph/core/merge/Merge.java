@@ -143,7 +143,7 @@ final class Merge {
             }
           });
       receipts
-          .issue(request.getRequestId(), result.build(), gateway.clock().now())
+          .issue(request.getRequestId(), result.build(), gateway.ages())
           .forEach(outcome::write);
     }
     return result.build();

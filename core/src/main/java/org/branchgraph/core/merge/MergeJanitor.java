@@ -48,7 +48,7 @@ public final class MergeJanitor {
   }
 
   private void sweep() {
-    long oldest = gateway.clock().now() - Receipts.LIFETIME;
+    long oldest = gateway.ages().ago(Receipts.LIFETIME);
     gateway
         .catalog()
         .change(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -48,7 +49,7 @@ final class PinSweep {
 
   PinSweep(CatalogView catalog, long now) {
     this.catalog = catalog;
-    recent = Math.max(catalog.horizon(), now - GRACE);
+    recent = Math.max(catalog.horizon(), Ages.at(catalog, now).ago(GRACE));
     catalog
         .rows(Table.PINS, "")
         .forEach(

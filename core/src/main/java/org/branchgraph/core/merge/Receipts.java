@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
@@ -40,11 +41,11 @@ final class Receipts {
   }
 
   /** The records that add one receipt and remove those that nobody will ask for. */
-  List<Version> issue(long requestId, MergeResult result, long now) {
+  List<Version> issue(long requestId, MergeResult result, Ages ages) {
     return Stream.concat(
             Stream.of(Records.of(key(requestId), result)),
             stored.stream()
-                .filter(old -> old.getStamp() < now - LIFETIME)
+                .filter(old -> old.getStamp() < ages.ago(LIFETIME))
                 .map(old -> Records.tombstone(old.getKey())))
         .toList();
   }

@@ -11,6 +11,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
@@ -43,19 +44,20 @@ final class Reports {
 
   static PartnerList partners(CatalogView catalog) {
     PartnerList.Builder partners = PartnerList.newBuilder();
+    WallTimes times = new WallTimes(catalog);
     SyncPins.byPartner(catalog)
-        .forEach((id, pins) -> partners.addPartners(partner(id, Set.copyOf(pins.values()))));
+        .forEach((id, pins) -> partners.addPartners(partner(id, Set.copyOf(pins.values()), times)));
     return partners.build();
   }
 
-  private static PartnerList.Partner.Builder partner(String id, Set<Pin> pins) {
+  private static PartnerList.Partner.Builder partner(String id, Set<Pin> pins, WallTimes times) {
     LongSummaryStatistics stamps = pins.stream().mapToLong(Pin::getStamp).summaryStatistics();
     return PartnerList.Partner.newBuilder()
         .setId(id)
         .setBranches((int) pins.stream().mapToInt(Pin::getBranch).distinct().count())
         .setSnapshots(pins.size())
-        .setOldestUnixMillis(Stamps.toUnixMillis(stamps.getMin()))
-        .setNewestUnixMillis(Stamps.toUnixMillis(stamps.getMax()));
+        .setOldestUnixMillis(times.toUnixMillis(stamps.getMin()))
+        .setNewestUnixMillis(times.toUnixMillis(stamps.getMax()));
   }
 
   static SyncProgress progress(CatalogView catalog) {
@@ -67,7 +69,7 @@ final class Reports {
           .setName(mirror.getName())
           .setStamp(last.getStamp())
           .setSourceUnixMillis(Stamps.toUnixMillis(last.getStamp()))
-          .setPublishedUnixMillis(Stamps.toUnixMillis(last.getSettledAt()));
+          .setPublishedUnixMillis(new WallTimes(catalog).toUnixMillis(last.getSettledAt()));
     }
     for (Arrival arrival : Arrival.under(catalog, "")) {
       List<ChunkReceipt> received = arrival.received();

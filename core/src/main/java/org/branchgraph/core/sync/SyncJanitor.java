@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import java.util.Map;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Duties;
@@ -29,8 +30,9 @@ public final class SyncJanitor {
             gateway.lane().deadline(PERIOD_MILLIS),
             update -> {
               Bookings bookings = new Bookings(gateway, update, 0);
+              long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
               for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
-                if (arrival.delivery().getOpenedAt() < now - DELIVERY_KEPT) {
+                if (arrival.delivery().getOpenedAt() < abandoned) {
                   bookings.drop(arrival);
                 }
               }
@@ -41,6 +43,7 @@ public final class SyncJanitor {
   private static void sweepCopies(Catalog.Update update, long now) {
     CatalogView catalog = update.unguarded();
     Retained retained = new Retained(catalog);
+    long stale = Ages.at(catalog, now).ago(HIDDEN_COPY_KEPT);
     for (Map.Entry<String, Copy> row : catalog.rows(Copies.TABLE, "").entrySet()) {
       int layer = Integer.parseInt(row.getKey());
       Copy copy = row.getValue();
@@ -50,7 +53,7 @@ public final class SyncJanitor {
       } else if (held != null
           && held.isHidden()
           && copy.getWriter().isEmpty()
-          && copy.getTouchedAt() < now - HIDDEN_COPY_KEPT
+          && copy.getTouchedAt() < stale
           && retained.forkPoints(held.branch()).isEmpty()
           && held.equals(Copies.at(update, layer))) {
         Copies.delete(update, layer, now);

@@ -15,6 +15,7 @@ import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -115,6 +116,7 @@ final class SyncPins {
     Map<String, Pin> mine =
         Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), key -> Pins.isOwnedBy(key, infix));
     Map<Integer, Integer> newer = new HashMap<>();
+    long recent = Ages.at(update.unguarded(), now).ago(GRACE);
     int released = 0;
     for (Map.Entry<String, Pin> entry : List.copyOf(mine.entrySet()).reversed()) {
       Pin pin = entry.getValue();
@@ -122,7 +124,7 @@ final class SyncPins {
           entry.getKey().contains(infix + BASE)
               && (isForFiles()
                   ? newer.merge(pin.getBranch(), 1, Integer::sum) <= EXPORTS_KEPT
-                  : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), now - GRACE));
+                  : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
       if (!kept && !needed.contains(pin)) {
         update.remove(Table.PINS, entry.getKey());
         released++;

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.Replies;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
@@ -73,6 +74,11 @@ public final class Gateway {
 
   public Clock clock() {
     return clock;
+  }
+
+  /** Whatever ends with age must measure that here, not on the clock. */
+  public Ages ages() {
+    return Ages.at(catalog.view(), clock.now());
   }
 
   public Router router() {

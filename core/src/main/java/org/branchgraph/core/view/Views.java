@@ -7,6 +7,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.List;
 import java.util.function.Function;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
@@ -113,8 +114,9 @@ public final class Views {
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);
     if (!pinned && stamp < clock.now() - catalog.view().retention()) {
-      pinned = Pins.hold(catalog.refresh(deadline), branch.getId(), stamp);
-      if (!pinned) {
+      CatalogView current = catalog.refresh(deadline);
+      pinned = Pins.hold(current, branch.getId(), stamp);
+      if (!pinned && stamp < Ages.at(current, clock.now()).ago(current.retention())) {
         throw EXPIRED.because(
             "stamp " + stamp + " is past retention; a tag keeps a stamp for longer");
       }

@@ -82,7 +82,7 @@ public final class Fences {
     }
     unbroken = lane.deadline(2 * POLL_MILLIS_MAX);
     long began = lane.nanos();
-    long passedOver = gateway.clock().now() - PASS_OVER_MILLIS * Stamps.MILLISECOND;
+    long passedOver = gateway.ages().ago(PASS_OVER_MILLIS * Stamps.MILLISECOND);
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
     for (String node : nodesWithClients()) {
       asked.put(node, ask(node, stamp, silentMillis(node, began)));

@@ -51,6 +51,7 @@ public final class Burials {
   public void run() {
     CatalogView catalog = gateway.catalog().view();
     long now = gateway.clock().now();
+    long mourned = gateway.ages().ago(MOURNING);
     Milestone erased = Milestone.newBuilder().setStamp(now).build();
     advance(
         gateway.lane().offload(() -> erasable(catalog)).await(),
@@ -63,7 +64,7 @@ public final class Burials {
               .forEach(pin -> update.remove(Table.PINS, pin));
         });
     advance(
-        gateway.lane().offload(() -> erasedBefore(catalog, now - MOURNING)).await(),
+        gateway.lane().offload(() -> erasedBefore(catalog, mourned)).await(),
         LayerState.Life.FORGOTTEN,
         (update, key) -> {
           update.remove(ERASED, key);

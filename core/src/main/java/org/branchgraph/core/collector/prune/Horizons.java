@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.prune;
 
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
@@ -37,14 +38,15 @@ public final class Horizons {
   /** Raises it as far as retention and the open snapshots allow, but not past the limit. */
   public void raise(long limit) {
     // Read before the poll: a snapshot that the poll misses is taken later, within retention.
-    long now = gateway.clock().now();
+    Ages ages = gateway.ages();
     Fences.Poll poll = fences.poll();
     CatalogView catalog = gateway.catalog().view();
-    long horizon = Math.min(Math.min(limit, now - catalog.retention()), poll.oldestSnapshot());
+    long horizon = Math.min(Math.min(limit, ages.ago(catalog.retention())), poll.oldestSnapshot());
     if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
       return;
     }
-    long journal = Math.min(horizon, Math.min(now, decidedEverywhere(poll)) - JOURNAL_KEPT);
+    long journal =
+        Math.min(horizon, Math.min(ages.ago(JOURNAL_KEPT), decidedEverywhere(poll) - JOURNAL_KEPT));
     gateway
         .catalog()
         .change(

@@ -1,0 +1,39 @@
+package org.branchgraph.core.cluster;
+
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.runtime.Lane;
+
+/** Writes the time to the catalog, for {@link Ages} and {@link WallTimes}. */
+record Heartbeat(Lane lane, Catalog catalog, ClusterClock clock) {
+  private static final long PAUSE_MILLIS = 200;
+  private static final long UPDATE_MILLIS = 2000;
+
+  void register(Duties duties) {
+    duties.every(PAUSE_MILLIS, this::beatIfDue);
+  }
+
+  private void beatIfDue() {
+    CatalogView view = catalog.view();
+    if (clock.isAgreed()
+        && (Ages.isHeartbeatDue(view, clock.now())
+            || new WallTimes(view).errorOf(clock.wallOffset()) != 0)) {
+      catalog.change(lane.deadline(UPDATE_MILLIS), this::beat);
+    }
+  }
+
+  private void beat(Catalog.Update update) {
+    long last = Ages.lastHeartbeat(update);
+    long now = Math.max(clock.now(), last);
+    WallTimes times = new WallTimes(update);
+    long error = times.errorOf(clock.wallOffset());
+    if (error != 0) {
+      // The clocks jumped between the heartbeats. In doubt a stamp gets the earlier of its two
+      // times.
+      times.record(update, error < 0 ? last : now, clock.wallOffset());
+    }
+    Ages.beat(update, now);
+  }
+}
