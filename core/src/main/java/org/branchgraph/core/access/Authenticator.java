@@ -49,8 +49,11 @@ public final class Authenticator {
     if (row == null) {
       throw DENIED.because("this cluster has no such token; ask an admin for one");
     } else if (row.getInfo().getRevoked()) {
-      throw DENIED.because("this token has been revoked; ask an admin for another");
+      throw Revocations.denial();
     }
-    return new Caller(row.getInfo().getUser(), Caller.Role.valueOf(row.getInfo().getRole().name()));
+    return new Caller(
+        row.getInfo().getUser(),
+        Caller.Role.valueOf(row.getInfo().getRole().name()),
+        Tokens.number(row));
   }
 }

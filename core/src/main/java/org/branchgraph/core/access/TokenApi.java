@@ -3,6 +3,7 @@ package org.branchgraph.core.access;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import com.google.protobuf.Empty;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -18,19 +19,35 @@ import org.branchgraph.api.TokensGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
 
 /** The calls with which an admin makes, lists and revokes tokens. */
 public final class TokenApi {
   private static final int SECRET_BYTES = 32;
   private static final Pattern USER = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._@+-]{0,127}");
 
+  private static final Method<Empty, Empty> REFRESH =
+      new Method<>("access.refresh", Empty.parser(), Empty.parser());
+
+  /** A node that has been cut off for this long leads no shard whose majority is on this side. */
+  private static final long SPREAD_MILLIS = 4000;
+
+  private static final long TRY_MILLIS = 500;
+
+  private final Rpc rpc;
   private final Catalog catalog;
   private final Clock clock;
   private final RandomGenerator secrets;
 
-  public TokenApi(Catalog catalog, Clock clock, RandomGenerator secrets) {
+  public TokenApi(Rpc rpc, Catalog catalog, Clock clock, RandomGenerator secrets) {
+    this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
     this.secrets = secrets;
@@ -54,8 +71,43 @@ public final class TokenApi {
     api.serve(
         TokensGrpc.getRevokeTokenMethod(),
         admin,
-        (caller, request, deadline) ->
-            catalog.update(deadline, update -> revoke(update, request.getId())));
+        (caller, request, deadline) -> {
+          TokenInfo revoked = catalog.update(deadline, update -> revoke(update, request.getId()));
+          spread(deadline.within(SPREAD_MILLIS));
+          return revoked;
+        });
+    rpc.serve(
+        REFRESH,
+        (slot, request) -> {
+          catalog.refresh(rpc.lane().deadline(TRY_MILLIS));
+          return request;
+        });
+  }
+
+  /** Waits until every node has the current catalog, or the time is up. */
+  private void spread(Deadline deadline) {
+    catalog.view().rows(Table.NODES, "").values().stream()
+        .filter(node -> !node.getAbsent() && !node.getStopped())
+        .map(node -> rpc.lane().start(() -> refresh(node.getAddress(), deadline)))
+        .toList()
+        .forEach(Promise::settle);
+  }
+
+  private void refresh(String node, Deadline deadline) {
+    for (int tries = 0; ; tries++) {
+      Failure failure =
+          rpc.call(
+                  node,
+                  Exchange.CONTROL_SLOT,
+                  REFRESH,
+                  Empty.getDefaultInstance(),
+                  deadline.within(TRY_MILLIS))
+              .settle();
+      if (failure == null) {
+        return;
+      }
+      deadline.backOff(tries, failure);
+    }
   }
 
   private TokenInfo create(CreateTokenRequest request, Deadline deadline) {

@@ -3,6 +3,7 @@ package org.branchgraph.core.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import java.util.HexFormat;
 import org.branchgraph.api.CreateTokenRequest;
 import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenRole;
@@ -38,6 +39,11 @@ public final class Tokens {
     TokenRow.Builder row = TokenRow.newBuilder().setInfo(info).setRequestId(request.getRequestId());
     update.put(TABLE, hash, row.build());
     return info;
+  }
+
+  /** The token's id, in the form that a commit carries. */
+  static long number(TokenRow row) {
+    return HexFormat.fromHexDigitsToLong(row.getInfo().getId());
   }
 
   /** Secrets are long and random, so a fast hash without salt is enough. */

@@ -30,6 +30,12 @@ public final class Api {
     return entries.values().stream().<MethodDescriptor<?, ?>>map(Entry::method).toList();
   }
 
+  /** Whether the call is one that a reader may make. */
+  public boolean onlyReads(MethodDescriptor<?, ?> method) {
+    Entry<?, ?> entry = Invariants.present(entries.get(method.getFullMethodName()), "a handler");
+    return entry.role() == Caller.Role.READER;
+  }
+
   /** Checks the caller's role and runs the call, in the calling fiber. */
   public <Q, R> R call(MethodDescriptor<Q, R> method, Caller caller, Q request, Deadline deadline) {
     @SuppressWarnings("unchecked") // It was registered under this very method.

@@ -5,9 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import org.branchgraph.core.catalog.Branch;
 
 /** Whose token a call came with. For a partner, the user is the name that its mirrors go under. */
-public record Caller(String user, Role role) {
+public record Caller(String user, Role role, long token) {
   /** The cluster's own jobs. */
-  public static final Caller SYSTEM = new Caller("", Role.ADMIN);
+  public static final Caller SYSTEM = new Caller("", Role.ADMIN, 0);
 
   /** What a token may do. */
   public enum Role {

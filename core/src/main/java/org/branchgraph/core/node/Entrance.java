@@ -90,7 +90,13 @@ final class Entrance implements Frontend {
 
   @Override
   public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline) {
-    return api.call(method, authenticate(token, deadline), request, deadline);
+    Caller caller = authenticate(token, deadline);
+    if (!api.onlyReads(method) && caller.role() != Caller.Role.READER) {
+      // This node may have missed a revocation, and the call might wait until a partition heals.
+      gateway.catalog().refresh(deadline);
+      caller = authenticator.known(token);
+    }
+    return api.call(method, caller, request, deadline);
   }
 
   @Override

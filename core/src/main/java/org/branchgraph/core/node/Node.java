@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.branchgraph.core.access.Revocations;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
@@ -71,6 +72,9 @@ public final class Node {
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
+    Revocations revocations = new Revocations(access);
+    catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(revocations::forget));
+    services.replicas().checkTokensWith(revocations::requireGood);
     gates.add(new Gatekeeper.Gate(gateway, services.replicas()));
     if (lane.equals(control)) {
       services.registerOnControlLane();

@@ -27,7 +27,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
 
   void registerOnEveryLane() {
     new BranchApi(gateway).register(api);
-    new TokenApi(gateway.catalog(), gateway.clock(), host.secrets()).register(api);
+    new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets()).register(api);
     new ClusterApi(gateway.lane(), gateway.catalog(), membership).register(api);
     CollectorApi.register(api, gateway);
     ChangeService.serve(gateway.rpc(), host.store(), replicas);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.net.Rpc;
@@ -30,6 +31,7 @@ public final class Replicas {
   private final Linger linger;
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+  private LongConsumer tokenCheck = token -> {};
 
   public Replicas(
       Rpc rpc, Store store, Clock clock, Router router, long cacheBytes, Listener listener) {
@@ -43,6 +45,11 @@ public final class Replicas {
     serve();
     Recovery recovery = new Recovery(rpc.lane(), new Outcomes(router));
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
+  }
+
+  /** The check throws for a token that may commit no more. */
+  public void checkTokensWith(LongConsumer check) {
+    tokenCheck = check;
   }
 
   private long leaders() {
@@ -61,8 +68,10 @@ public final class Replicas {
     rpc.serve(ShardCalls.REFUSE, (shard, refusal) -> get(shard).requireLeader().refuse(refusal));
     rpc.serve(
         ShardCalls.COMMIT,
-        (shard, request) ->
-            Stamped.newBuilder().setStamp(get(shard).requireLeader().commit(request)).build());
+        (shard, request) -> {
+          tokenCheck.accept(request.getToken());
+          return Stamped.newBuilder().setStamp(get(shard).requireLeader().commit(request)).build();
+        });
     rpc.serve(
         ShardCalls.DECIDE,
         (shard, decision) -> {

@@ -136,6 +136,7 @@ final class ClientTransaction {
   private Committed commit(Transaction open, CommitId id) {
     if (edits > 0) {
       gateway.views().requirePast(id.getSent());
+      open.actFor(caller.token());
     }
     return Committed.newBuilder().setStamp(open.commit(Attempt.withoutUnknownFields(id))).build();
   }

@@ -58,6 +58,7 @@ public final class Transaction {
   private boolean holdsLost;
   private boolean sent;
   private long committedAt;
+  private long token;
   private Deadline deadline;
 
   Transaction(Gateway gateway, Branch branch, Begin begin, Kind kind, Deadline deadline) {
@@ -222,6 +223,11 @@ public final class Transaction {
     }
   }
 
+  /** Lets the shards refuse the commit if they know that token to be revoked. */
+  void actFor(long token) {
+    this.token = token;
+  }
+
   private void requireReadsHold(long stamp) {
     if (snapshot instanceof StrongSnapshot strong) {
       strong.requireUnchangedUntil(stamp, deadline);
@@ -233,6 +239,7 @@ public final class Transaction {
         CommitRequest.newBuilder()
             .setLayer(branch().getId())
             .setId(id)
+            .setToken(token)
             .setAfter(Math.max(after(), Math.max(snapshot.stamp(), basis.stamp())))
             .setClaim(claim)
             .addAllWrites(plan.writes());

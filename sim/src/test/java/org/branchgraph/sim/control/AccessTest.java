@@ -20,7 +20,9 @@ import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenList;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.api.TokensGrpc;
+import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
@@ -98,6 +100,38 @@ class AccessTest {
                           .clearWriters()
                           .setWriters(AlterBranchRequest.Writers.getDefaultInstance())
                           .build()));
+        });
+  }
+
+  @Test
+  void aTokenRevokedDuringAPartitionChangesNothingAfterTheHeal() {
+    Seeds.run(
+        20,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          TokenInfo token = issue(cluster, "otto", TokenRole.ADMIN);
+          world.sleep(100);
+          List<SimNode> side = List.of(cluster.node(0));
+          SimClient otto = new SimClient(world, side, token.getSecret());
+          SimTransaction open = otto.branch("main").strong();
+          open.create("late", "T", Map.of());
+          SimClient admin = cluster.client(cluster.node(1), cluster.node(2));
+
+          cluster.isolate(side);
+          admin.call(
+              TokensGrpc.getRevokeTokenMethod(),
+              RevokeTokenRequest.newBuilder().setId(token.getId()).build());
+          world.sleep(world.random().nextInt(6000));
+          world.network().heal();
+
+          var another = CreateTokenRequest.newBuilder().setUser("otto").build();
+          Runnable minting = () -> otto.callOnce(TokensGrpc.getCreateTokenMethod(), another);
+          assertThatThrownBy(world.random().nextBoolean() ? open::commit : minting::run)
+              .isInstanceOf(ClientError.class);
+          world.sleep(3000);
+          assertThat(entities(admin.branch("main"))).isEqualTo(1);
+          var all = ListTokensRequest.getDefaultInstance();
+          assertThat(admin.call(TokensGrpc.getListTokensMethod(), all).getTokensList()).hasSize(2);
         });
   }
 
