@@ -60,7 +60,7 @@ class MoveRequest(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., to: _Optional[str] = ..., **kwargs) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "host", "leaders", "name", "peer_address", "read_latency", "reads_per_second", "replicas", "state", "zone"]
+    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "disk", "host", "leaders", "name", "peer_address", "read_latency", "reads_per_second", "replicas", "state", "zone"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -68,6 +68,7 @@ class NodeStatus(_message.Message):
     CLOCK_OFFSET_MILLIS_FIELD_NUMBER: _ClassVar[int]
     COMMITS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     COMMIT_LATENCY_FIELD_NUMBER: _ClassVar[int]
+    DISK_FIELD_NUMBER: _ClassVar[int]
     DOWN: NodeStatus.State
     DRAINING: NodeStatus.State
     HOST_FIELD_NUMBER: _ClassVar[int]
@@ -87,6 +88,7 @@ class NodeStatus(_message.Message):
     clock_offset_millis: int
     commit_latency: Latency
     commits_per_second: float
+    disk: int
     host: str
     leaders: int
     name: str
@@ -96,7 +98,7 @@ class NodeStatus(_message.Message):
     replicas: int
     state: NodeStatus.State
     zone: str
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., disk: _Optional[int] = ...) -> None: ...
 
 class RetireRequest(_message.Message):
     __slots__ = ["cancel", "node"]

@@ -31,16 +31,19 @@ final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Database db = client.connectForBulk()) {
       Inspector.Findings found = db.inspector().check(branches);
-      boolean ok = found.problems().isEmpty();
-      List<String> lines = new ArrayList<>(found.problems());
-      found
-          .unreachable()
-          .forEach(node -> lines.add("Not compared, since it did not answer: " + node));
-      lines.add(ok ? "No problems found." : "Problems found: " + found.problems().size() + ".");
+      List<String> problems = new ArrayList<>(found.problems());
+      for (String node : found.unreachable()) {
+        problems.add(
+            "The replicas on %s were not compared: it is down, is catching up, or has just met damage"
+                    .formatted(node)
+                + "; see its log, and check again once `status` is healthy");
+      }
+      List<String> lines = new ArrayList<>(problems);
+      lines.add(found.ok() ? "No problems found." : "Problems found: " + problems.size() + ".");
       output.result(
-          new Document(ok, found.problems(), found.unreachable(), found.records()),
+          new Document(found.ok(), problems, found.unreachable(), found.records()),
           String.join("\n", lines));
-      return ok ? 0 : 1;
+      return found.ok() ? 0 : 1;
     }
   }
 }

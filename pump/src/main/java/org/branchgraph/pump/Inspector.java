@@ -13,15 +13,19 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.branchgraph.api.CheckPage;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.DigestPage;
 import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.api.StatusQuery;
 
 /** Digests, compares and verifies the branches of one cluster. */
 public final class Inspector {
@@ -31,7 +35,12 @@ public final class Inspector {
   public record Digest(String digest, long entities, long links, long stamp) {}
 
   /** What a check found: at most a thousand problems, and the nodes that it could not ask. */
-  public record Findings(List<String> problems, List<String> unreachable, long records) {}
+  public record Findings(List<String> problems, List<String> unreachable, long records) {
+    /** Whether everything was compared, and is sound. */
+    public boolean ok() {
+      return problems.isEmpty() && unreachable.isEmpty();
+    }
+  }
 
   private final Remote cluster;
   private final Workers workers;
@@ -82,6 +91,7 @@ public final class Inspector {
 
   /** Verifies the branches, and all that they inherit. */
   public Findings check(List<String> branches) {
+    Map<String, NodeStatus> before = nodes();
     List<PageRequest> steps = steps(snapshots(branches, 0));
     SortedSet<String> problems = new TreeSet<>();
     SortedSet<String> unreachable = new TreeSet<>();
@@ -103,7 +113,30 @@ public final class Inspector {
         CheckPage::getRest,
         collect);
     readAll(CompareGrpc.getCheckGraphMethod(), steps, CheckPage::getRest, collect);
+    // A node that meets corruption gives no answer: it starts afresh, and the page is read
+    // elsewhere.
+    nodes()
+        .forEach(
+            (address, node) -> {
+              NodeStatus earlier = before.getOrDefault(address, node);
+              if (earlier.getDisk() != node.getDisk()) {
+                problems.add(
+                    "%s lost its data or set it aside as damaged during the check; see its log"
+                        .formatted(node.getName()));
+              } else if (earlier.getState() == NodeStatus.State.UP
+                  && node.getState() == NodeStatus.State.DOWN) {
+                unreachable.add(address);
+              }
+            });
     return new Findings(List.copyOf(problems), List.copyOf(unreachable), records[0]);
+  }
+
+  private Map<String, NodeStatus> nodes() {
+    return cluster
+        .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+        .getNodesList()
+        .stream()
+        .collect(Collectors.toMap(NodeStatus::getPeerAddress, node -> node));
   }
 
   /**

@@ -69,6 +69,7 @@ final class StatusReport {
             .setPeerAddress(row.getAddress())
             .setHost(row.getHost())
             .setZone(row.getZone())
+            .setDisk(row.getDisk())
             .setState(stateOf(row, report));
     if (report != null) {
       List<ReplicaReport> replicas = report.getReplicasList();
