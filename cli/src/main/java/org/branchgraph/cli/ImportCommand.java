@@ -5,9 +5,13 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import org.branchgraph.client.Database;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.files.ImportOptions;
+import org.branchgraph.files.ImportOptions.DecimalMark;
+import org.branchgraph.files.ImportOptions.Existing;
 import org.branchgraph.files.Importer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,12 +30,15 @@ final class ImportCommand extends BulkCommand {
 
   @Mixin private BranchOption branch;
 
-  @Option(names = "--entities", paramLabel = "FILE", description = "Entities. Repeats.")
+  @Option(
+      names = "--entities",
+      paramLabel = "FILE",
+      description = "Entities: a file, or a folder of parts. Repeats.")
   void entities(List<Path> files) {
     options.entities = files;
   }
 
-  @Option(names = "--links", paramLabel = "FILE", description = "Links. Repeats.")
+  @Option(names = "--links", paramLabel = "FILE", description = "Links, likewise. Repeats.")
   void links(List<Path> files) {
     options.links = files;
   }
@@ -50,6 +57,62 @@ final class ImportCommand extends BulkCommand {
   void targetColumn(String name) {
     options.targetColumn = name;
   }
+
+  @Option(names = "--type-column", paramLabel = "NAME", description = "Default: type.")
+  void typeColumn(String name) {
+    options.typeColumn = name;
+  }
+
+  @Option(
+      names = "--link-type-column",
+      paramLabel = "NAME",
+      description = "Default: type, unless that describes the entities.")
+  void linkTypeColumn(String name) {
+    options.linkTypeColumn = name;
+  }
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Names for the columns of a file without a header.")
+  void columns(List<String> names) {
+    options.columns = names;
+  }
+
+  @Option(
+      names = "--rename",
+      paramLabel = "OLD=NEW",
+      description = "Give a column another name. Repeats.")
+  void renames(Map<String, String> names) {
+    options.renames = names;
+  }
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      description = "Leave a column out. Repeats.")
+  void ignoredColumns(List<String> names) {
+    options.ignoredColumns = names;
+  }
+
+  @Option(
+      names = "--link-column",
+      paramLabel = "NAME",
+      description =
+          "In a table of both entities and links, a column that describes only the link. Repeats.")
+  void linkColumns(List<String> names) {
+    options.linkColumns = names;
+  }
+
+  @Option(
+      names = "--replace",
+      description =
+          "The files correct an earlier import: remove their sources' imported links that they do not list, and the props whose cells are empty.")
+  private boolean replace;
+
+  @Option(names = "--add", description = "The files add to an earlier import: keep its links.")
+  private boolean add;
 
   @Option(names = "--no-header", description = "The columns have no names, and are 1, 2, ...")
   void noHeader(boolean absent) {
@@ -104,11 +167,12 @@ final class ImportCommand extends BulkCommand {
   @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
-      description = "One character, or 'tab'. Default: whichever fits.")
+      description = "One character, 'tab' or 'space'. Default: whichever fits.")
   void delimiter(String text) {
-    String delimiter = text.equals("tab") || text.equals("\\t") ? "\t" : text;
+    String delimiter =
+        text.equals("tab") || text.equals("\\t") ? "\t" : text.equals("space") ? " " : text;
     if (!delimiter.matches("[^\"\r\n]") || delimiter.length() > 1) {
-      throw new Failure("--delimiter takes one character other than a quote, or 'tab'");
+      throw new Failure("--delimiter takes one character other than a quote, 'tab' or 'space'");
     }
     options.delimiter = delimiter.charAt(0);
   }
@@ -121,15 +185,50 @@ final class ImportCommand extends BulkCommand {
     options.encoding = encoding;
   }
 
-  @Option(names = "--decimal-comma", description = "Read 1,234 as a little over one.")
-  void decimalComma(boolean decimalComma) {
-    options.decimalComma = decimalComma;
+  @Option(
+      names = "--quotes",
+      paramLabel = "double|backslash|none",
+      description = "How a quoted cell holds a quote, or that no cell is quoted.")
+  void quotes(ImportOptions.Quotes quotes) {
+    options.quotes = quotes;
+  }
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description = "The table begins after this many lines.")
+  void skipLines(int count) {
+    options.skipLines = count;
+  }
+
+  @Option(
+      names = "--comment",
+      paramLabel = "TEXT",
+      description = "Leave out the lines that begin so.")
+  void comment(String start) {
+    options.comment = start;
+  }
+
+  @Option(
+      names = "--decimal-comma",
+      description = "Read 1,234 as a little over one, and 1.234 as over a thousand.")
+  private boolean decimalComma;
+
+  @Option(names = "--decimal-point", description = "The other way round.")
+  private boolean decimalPoint;
+
+  @Option(
+      names = "--number-column",
+      paramLabel = "NAME",
+      description = "Read a column as numbers, also if they look like codes. Repeats.")
+  void numberColumns(List<String> names) {
+    options.numberColumns = names;
   }
 
   @Option(
       names = "--text-column",
       paramLabel = "NAME",
-      description = "Keep a CSV column as text. Repeats.")
+      description = "Keep a column as text. Repeats.")
   void textColumns(List<String> names) {
     options.textColumns = names;
   }
@@ -140,7 +239,19 @@ final class ImportCommand extends BulkCommand {
       throw new Failure("nothing to import; pass --entities FILE, --links FILE, or both");
     }
     Limits.checkName("type", options.type);
-    Limits.checkName("link type", options.linkType);
+    Limits.checkName("link type", Objects.requireNonNullElse(options.linkType, ""));
+    if ((replace && add) || (decimalComma && decimalPoint)) {
+      throw new Failure(
+          "pass only one of "
+              + (add && replace ? "--replace and --add" : "--decimal-comma and --decimal-point"));
+    }
+    if ((options.skipLines != null && options.skipLines < 0) || "".equals(options.comment)) {
+      throw new Failure("--skip-lines cannot be negative, nor --comment empty");
+    }
+    options.header &= options.columns.isEmpty();
+    options.existing = replace ? Existing.REPLACE : add ? Existing.ADD : Existing.ASK;
+    options.decimalMark =
+        decimalComma ? DecimalMark.COMMA : decimalPoint ? DecimalMark.POINT : null;
   }
 
   @Override
@@ -156,12 +267,13 @@ final class ImportCommand extends BulkCommand {
         result,
         String.format(
             Locale.ROOT,
-            "Imported %s and %s, and attached %,d to root.%s",
+            "Imported %s and %s, and attached %,d to root.%s%s",
             Words.entities(result.entities()),
             Words.count(result.links(), "link"),
             result.attached(),
-            result.skipped() == 0
+            result.skipped() == 0 ? "" : " Skipped " + Words.count(result.skipped(), "link") + ".",
+            result.removed() == 0
                 ? ""
-                : " Skipped " + Words.count(result.skipped(), "link") + "."));
+                : " Removed " + Words.count(result.removed(), "old link") + "."));
   }
 }

@@ -23,7 +23,15 @@ final class Props {
       if (parts.length < 2) {
         throw new Failure("'" + argument + "' is no prop; write NAME=VALUE");
       }
+      if (props.containsKey(parts[0])) {
+        throw new Failure("the prop '" + parts[0] + "' comes twice");
+      }
       Value json = JsonValues.tryParse(parts[1]);
+      if (json != null && parts[1].matches("\\d{2,}[eE]\\d+")) {
+        throw new Failure(
+            "%s may be a code or a number; write '%s=\"%s\"' for text, or the number with a point"
+                .formatted(parts[1], parts[0], parts[1]));
+      }
       props.put(parts[0], json == null ? parts[1] : Values.decode(json));
     }
     return props;

@@ -21,6 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.Link;
 import org.branchgraph.client.AlreadyExistsException;
 
 /** Commits an import's edits. Each method returns once all that it was given is committed. */
@@ -42,6 +43,17 @@ final class BatchWriter {
     return allNew;
   }
 
+  void unlink(List<Link> links) {
+    Batches.forEach(
+        links.size(),
+        number -> links.get(number).getSerializedSize(),
+        batch ->
+            commit(
+                Lists.transform(
+                    links.subList(batch.from(), batch.to()),
+                    link -> Edit.newBuilder().setUnlink(link).build())));
+  }
+
   /** Makes an edit of each id. */
   void write(List<String> ids, Function<String, Edit> edit) {
     Batches.forEach(
@@ -57,8 +69,9 @@ final class BatchWriter {
    * Creates the entities for as long as that works, which spares the nodes a read of each.
    *
    * @param additions the edits to entities that will exist by then, whatever the branch held
+   * @param beforeChange runs before any entity that was on the branch is changed
    */
-  void writeEntities(String name, Spool puts, BitSet additions) {
+  void writeEntities(String name, Spool puts, BitSet additions, Runnable beforeChange) {
     IntFunction<Edit> hopeful =
         rank ->
             edit(
@@ -78,11 +91,12 @@ final class BatchWriter {
           } catch (AlreadyExistsException e) {
             allNew = false;
           }
+          beforeChange.run();
           commit(ranks, rank -> edit(PUT_FIELD_NUMBER, puts, rank));
         });
   }
 
-  void writeLinks(Spool links, IntPredicate kept) {
+  void writeLinks(Spool links, IntPredicate kept, IntPredicate unchanged) {
     // A link that an earlier run left out may be wanted now.
     int hash =
         IntStream.range(0, links.size())
@@ -91,7 +105,7 @@ final class BatchWriter {
     write(
         "links " + hash,
         links,
-        kept,
+        kept.and(unchanged.negate()),
         ranks -> commit(ranks, rank -> edit(LINK_FIELD_NUMBER, links, rank)));
   }
 

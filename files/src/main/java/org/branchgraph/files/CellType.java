@@ -3,8 +3,8 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.branchgraph.api.Value;
+import org.branchgraph.files.ImportOptions.DecimalMark;
 import org.jspecify.annotations.Nullable;
 
 /** How the text of a cell becomes a value. */
@@ -13,9 +13,6 @@ enum CellType {
   FLAG("true or false"),
   INTEGER("a 64-bit integer"),
   REAL("a number");
-
-  private static final Pattern NUMBER =
-      Pattern.compile("[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
 
   private final String description;
 
@@ -35,14 +32,15 @@ enum CellType {
     };
   }
 
-  Value parse(String cell, boolean decimalComma) {
+  /** Without a decimal mark, a number has to be spelled as in Java. */
+  Value parse(String cell, @Nullable DecimalMark mark) {
     var value = Value.newBuilder();
     try {
       return switch (this) {
         case TEXT -> value.setText(cell).build();
         case FLAG -> value.setFlag(flag(cell)).build();
-        case INTEGER -> value.setInteger(Long.parseLong(cell)).build();
-        case REAL -> value.setReal(real(decimalComma ? cell.replace(',', '.') : cell)).build();
+        case INTEGER -> value.setInteger(Long.parseLong(plain(cell, mark))).build();
+        case REAL -> value.setReal(real(plain(cell, mark))).build();
       };
     } catch (NumberFormatException e) {
       throw new BadValue(
@@ -55,18 +53,18 @@ enum CellType {
     return cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false");
   }
 
-  static boolean isNumber(String cell) {
-    return NUMBER.matcher(cell).matches();
-  }
-
   /** NaN or an infinity, as R, Python and Java write them. */
   static @Nullable Double nonFinite(String cell) {
     return switch (cell) {
-      case "NaN", "nan" -> Double.NaN;
-      case "Infinity", "+Infinity", "Inf", "inf" -> Double.POSITIVE_INFINITY;
-      case "-Infinity", "-Inf", "-inf" -> Double.NEGATIVE_INFINITY;
+      case "NaN", "nan", "-nan", "NAN" -> Double.NaN;
+      case "Infinity", "+Infinity", "Inf", "inf", "INF" -> Double.POSITIVE_INFINITY;
+      case "-Infinity", "-Inf", "-inf", "-INF" -> Double.NEGATIVE_INFINITY;
       default -> null;
     };
+  }
+
+  private static String plain(String cell, @Nullable DecimalMark mark) {
+    return mark == null ? cell : Numerals.plain(cell, mark);
   }
 
   private static boolean flag(String cell) {
@@ -82,9 +80,10 @@ enum CellType {
       return special;
     }
     // Java's parser would also take "1f" and "2d".
-    if (Character.isLetter(cell.charAt(cell.length() - 1))) {
+    double real = Double.parseDouble(cell);
+    if (Character.isLetter(cell.charAt(cell.length() - 1)) || Double.isInfinite(real)) {
       throw new NumberFormatException(cell);
     }
-    return Double.parseDouble(cell);
+    return real;
   }
 }

@@ -1,14 +1,21 @@
 package org.branchgraph.files;
 
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.io.CharSource;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import org.branchgraph.files.ImportOptions.Quotes;
 import org.jspecify.annotations.Nullable;
 
 /** A delimited file's lines, split into cells, without the empty ones. */
@@ -19,31 +26,60 @@ final class Cells implements AutoCloseable {
    */
   private static final String SENTINEL = "\uFFFF";
 
-  private static final FieldModifier STRIP_UNQUOTED =
-      new FieldModifier() {
-        @Override
-        public String modify(long line, int index, boolean quoted, String cell) {
-          return quoted ? cell : cell.strip();
-        }
-      };
+  /** No text holds it, so nothing is in quotes. */
+  private static final char NO_QUOTE = '\uFFFE';
+
+  private static final String QUOTES_ADVICE =
+      "; write a quote in a cell as \"\", or pass --quotes backslash if the file has \\\" for it, or"
+          + " --quotes none if quotes are ordinary characters";
+
+  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
 
   private final InputFile file;
+  private final Dialect dialect;
   private final CsvReader<CsvRecord> reader;
   private final Iterator<CsvRecord> records;
+  private final BitSet quoted = new BitSet();
   private long line;
 
-  Cells(InputFile file, char delimiter) throws IOException {
+  /** How many cells the latest line had whose cells were all one space apart. */
+  private int singleSpaced;
+
+  Cells(InputFile file, Dialect dialect) throws IOException {
     this.file = file;
+    this.dialect = dialect;
+    char delimiter = dialect.delimiter();
+    BufferedReader text =
+        CharSource.concat(file.text(), CharSource.wrap("\n" + SENTINEL)).openBufferedStream();
+    while (line < dialect.skipped() && text.readLine() != null) {
+      line++;
+    }
+    FieldModifier stripUnquoted =
+        new FieldModifier() {
+          @Override
+          public String modify(long start, int index, boolean inQuotes, String cell) {
+            if (inQuotes) {
+              quoted.set(index);
+            }
+            return inQuotes ? cell : cell.strip();
+          }
+        };
     this.reader =
         CsvReader.builder()
             .fieldSeparator(delimiter)
+            .quoteCharacter(dialect.quotes() == Quotes.NONE ? NO_QUOTE : '"')
             .allowExtraFields(true)
             .allowMissingFields(true)
             .trimWhitespacesAroundQuotes(delimiter != '\t' && delimiter != ' ')
             .build(
-                CsvRecordHandler.of(handler -> handler.fieldModifier(STRIP_UNQUOTED)),
-                CharSource.concat(file.text(), CharSource.wrap("\n" + SENTINEL)).openStream());
+                CsvRecordHandler.of(handler -> handler.fieldModifier(stripUnquoted)),
+                dialect.quotes() == Quotes.BACKSLASH ? new BackslashReader(text) : text);
     this.records = reader.iterator();
+  }
+
+  /** Whether one of the cells last returned was in quotes. */
+  boolean isQuoted(int index) {
+    return quoted.get(index);
   }
 
   /** Where the cells last returned begin. */
@@ -54,23 +90,61 @@ final class Cells implements AutoCloseable {
   /** The next line's cells, or null at the end. */
   @Nullable List<String> next() {
     try {
-      while (records.hasNext()) {
+      for (quoted.clear(); records.hasNext(); quoted.clear()) {
         CsvRecord record = records.next();
-        line = record.getStartingLineNumber();
+        line = dialect.skipped() + record.getStartingLineNumber();
         List<String> cells = record.getFields();
         if (cells.getLast().endsWith(SENTINEL) && !records.hasNext()) {
           if (!cells.equals(List.of(SENTINEL))) {
-            throw file.error(line, "a quote is never closed; write a quote in a cell as \"\"");
+            throw file.error(line, "a quote is never closed" + QUOTES_ADVICE);
           }
         } else if (width(cells) > 0) {
-          return cells;
+          checkForSwallowedRows(cells);
+          return dialect.delimiter() == ' ' ? unaligned(cells) : cells;
         }
       }
       return null;
     } catch (CsvParseException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw file.error(line + 1, "check the quotes here: " + cause.getMessage());
+      throw file.error(line + 1, "check the quotes here: " + cause.getMessage() + QUOTES_ADVICE);
     }
+  }
+
+  /** Two ditto marks in one column make a valid quoted cell of all that lies between them. */
+  private void checkForSwallowedRows(List<String> cells) {
+    CharMatcher delimiter = CharMatcher.is(dialect.delimiter());
+    for (int i = -1; file.options().quotes == null && (i = quoted.nextSetBit(i + 1)) >= 0; ) {
+      String cell = cells.get(i);
+      int firstEnd = LINE_END.indexIn(cell);
+      if (firstEnd >= 0
+          && cells.size() > 1
+          && (dialect.delimiter() == '\t' || firstEnd == 0 || delimiter.matches(cell.charAt(0)))
+          && delimiter.countIn(cell.substring(0, firstEnd)) == cells.size() - 1 - i
+          && delimiter.countIn(cell.substring(LINE_END.lastIndexIn(cell))) == i) {
+        throw file.error(
+            line,
+            "the quoted cell %s spans lines that may be rows; pass --quotes none if they are, or --quotes double if it is one cell"
+                .formatted(quote(cell)));
+      }
+    }
+  }
+
+  /** Runs of spaces align the columns, unless they leave room for just the cells that are empty. */
+  private List<String> unaligned(List<String> cells) {
+    if (cells.size() == singleSpaced) {
+      return cells;
+    }
+    List<String> filled = new ArrayList<>();
+    for (int i = 0; i < cells.size(); i++) {
+      boolean inQuotes = quoted.get(i);
+      quoted.clear(i);
+      if (inQuotes || !cells.get(i).isEmpty()) {
+        quoted.set(filled.size(), inQuotes);
+        filled.add(cells.get(i));
+      }
+    }
+    singleSpaced = filled.size() == cells.size() ? cells.size() : singleSpaced;
+    return filled;
   }
 
   /** The number of cells, not counting empty ones at the end. */

@@ -2,221 +2,259 @@ package org.branchgraph.files;
 
 import static org.branchgraph.files.BadValue.quote;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.branchgraph.api.Value;
 import org.branchgraph.api.ValueList;
 import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Numerals.Shape;
+import org.branchgraph.files.Survey.Reading;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and its kin: once to learn the columns' types, and once for the rows. */
-final class DelimitedFile {
+final class DelimitedFile implements Table {
   private static final Pattern LIST_SEPARATOR = Pattern.compile("(?<!\\\\);");
-
-  private static final Pattern POINT_ZERO = Pattern.compile("-?\\d+\\.0");
-
-  /** What a row of units has under the id. The USGS's tables have a width there, such as 15s. */
-  private static final Pattern NO_UNIT = Pattern.compile("-+|\\[.*]|\\(.*\\)|\\d+[sn]");
-
-  private static final Set<String> TOTALS = Set.of("Total", "TOTAL", "Grand Total");
+  private static final Pattern TOTALS = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
 
   private interface LineAction {
-    /** Returns whether to go on. */
-    boolean accept(List<String> cells, long line);
+    void accept(List<String> cells, Cells reader);
   }
 
   private final InputFile file;
   private final ImportOptions options;
   private final Layout layout;
+  private final Header header;
   private final List<Column> columns;
 
-  /** For each column whose type is inferred. */
+  // For each column whose type is inferred.
   private final @Nullable Survey[] surveys;
+  private final @Nullable Reading[] readings;
 
-  private final BitSet pointZero = new BitSet();
+  /** By column. Most files spell all ids plainly, and are spared this pass. */
+  private final Supplier<Map<Integer, IdSpelling>> spellings = Suppliers.memoize(this::surveyIds);
+
+  private final BitSet respelled = new BitSet();
   private @Nullable Row lastRow;
 
   DelimitedFile(InputFile file) throws IOException {
     this.file = file;
     this.options = file.options();
     this.layout = Layout.find(file);
-    this.columns = new ArrayList<>(Header.parse(layout.titles(), file.kind(), options));
-    this.surveys = new Survey[columns.size()];
-  }
-
-  void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
-    if (layout.line() > 1) {
-      notes.accept("the table begins at line " + layout.line());
-    }
     try {
-      Header.nameProps(columns, layout.titles(), file, notes);
+      this.header = Header.parse(layout.titles(), file).withVendorTypes().withPropNames();
+      if (header.columns().getFirst().equals(Column.prop("")) && startsWithRowNumbers()) {
+        header.leaveOutRowNumbers(0);
+      }
     } catch (BadValue e) {
       throw file.error(layout.line(), e.cause());
     }
-    if (columns.getFirst().equals(Column.prop(""))) {
-      notes.accept("the first column has no name, and is left out as row numbers");
-      columns.set(0, columns.getFirst().as(Role.IGNORED));
+    this.columns = header.columns();
+    this.surveys = new Survey[columns.size()];
+    this.readings = new Reading[columns.size()];
+    for (int i = 0; i < surveys.length; i++) {
+      if (columns.get(i).role() == Role.PROP && columns.get(i).type() == null) {
+        surveys[i] = new Survey(columns.get(i).name(), header.isNumeric(i));
+      }
     }
-    inferTypes(notes);
-    findPointZeroIds(notes);
+    if (!byName().isEmpty()) {
+      forEachLine(this::survey);
+    }
+  }
+
+  @Override
+  public List<Map<String, Survey>> surveys() {
+    return List.of(byName());
+  }
+
+  private Map<String, Survey> byName() {
+    Map<String, Survey> named = new HashMap<>();
+    for (int i = 0; i < surveys.length; i++) {
+      Survey survey = surveys[i];
+      if (survey != null) {
+        named.put(columns.get(i).name(), survey);
+      }
+    }
+    return named;
+  }
+
+  @Override
+  public void read(Surveys all, Consumer<Row> rows, Consumer<String> notes) throws IOException {
+    if (layout.line() > 1) {
+      notes.accept("the table begins at line " + layout.line());
+    }
+    header.notes().forEach(notes);
+    settleTypes(all, notes);
     forEachLine(
-        (cells, line) -> {
-          Row row = row(cells, line);
-          if (lastRow == null && looksLikeUnits(row)) {
-            throw new BadValue(
-                "this looks like a row of units; remove it, or move it down if it is data");
-          }
-          lastRow = row;
-          rows.accept(row);
-          return true;
+        (cells, reader) -> {
+          lastRow = row(cells, reader);
+          rows.accept(lastRow);
         });
-    if (lastRow != null && lastRow.id != null && TOTALS.contains(lastRow.id)) {
+    respelled.stream()
+        .mapToObj(i -> "the ids in column %s are read as whole numbers".formatted(title(i)))
+        .forEach(notes);
+    if (lastRow != null) {
+      checkForTotals(lastRow);
+    }
+  }
+
+  private boolean startsWithRowNumbers() {
+    return layout.rows(file).stream().allMatch(row -> row.cells().getFirst().matches("\\d*"));
+  }
+
+  private void checkForTotals(Row last) {
+    String name = last.id == null ? last.source : last.id;
+    if (name != null && last.target == null && TOTALS.matcher(name).matches()) {
       throw file.error(
-          lastRow.line,
+          last.line,
           "this looks like a row of totals; remove it, or move it up if it is an entity");
     }
   }
 
-  private boolean looksLikeUnits(Row row) {
-    String name = row.id == null ? row.source : row.id;
-    return name != null
-        && NO_UNIT.matcher(name).matches()
-        && Arrays.stream(surveys)
-            .anyMatch(survey -> survey != null && survey.isTextOnlyFor(row.line));
-  }
-
-  /** A data frame writes whole numbers as 17.0 once their column has a gap. The id is still 17. */
-  private void findPointZeroIds(Consumer<String> notes) throws IOException {
-    for (int i = 0; i < columns.size(); i++) {
-      Role role = columns.get(i).role();
-      boolean ids = role == Role.ID || role == Role.SOURCE || role == Role.TARGET;
-      pointZero.set(i, ids && !options.textColumns.contains(layout.titles().get(i)));
-    }
-    var filled = new BitSet();
-    forEachLine(
-        (cells, line) -> {
-          for (int i = -1; (i = pointZero.nextSetBit(i + 1)) >= 0 && i < cells.size(); ) {
-            if (!cells.get(i).isEmpty() && !options.nulls.contains(cells.get(i))) {
-              filled.set(i);
-              pointZero.set(i, POINT_ZERO.matcher(cells.get(i)).matches());
-            }
-          }
-          return !pointZero.isEmpty();
-        });
-    pointZero.and(filled);
-    pointZero.stream()
-        .mapToObj(i -> "the ids in column " + quote(layout.titles().get(i)) + " lose their '.0'")
-        .forEach(notes);
-  }
-
-  private void inferTypes(Consumer<String> notes) throws IOException {
-    boolean any = false;
-    for (int i = 0; i < surveys.length; i++) {
-      if (columns.get(i).role() == Role.PROP && columns.get(i).type() == null) {
-        surveys[i] = new Survey(options.decimalComma);
-        any = true;
-      }
-    }
-    if (any) {
-      forEachLine(this::survey);
-    }
-    for (int i = 0; i < surveys.length; i++) {
-      Survey survey = surveys[i];
-      if (survey != null) {
-        review(quote(columns.get(i).name()), survey, notes);
-        columns.set(i, columns.get(i).typed(survey.type()));
-      }
-    }
-  }
-
-  private boolean survey(List<String> cells, long line) {
+  private void survey(List<String> cells, Cells reader) {
     for (int i = 0; i < Math.min(surveys.length, cells.size()); i++) {
       Survey survey = surveys[i];
       String cell = cells.get(i);
-      if (survey != null && !cell.isEmpty() && !Row.isNullProp(cell, options.nulls)) {
-        survey.add(cell, line);
+      if (survey != null && !cell.isEmpty() && !file.nulls().isProp(cell)) {
+        survey.add(cell, reader.isQuoted(i), file.path(), reader.line());
       }
     }
-    return true;
   }
 
-  private void review(String column, Survey survey, Consumer<String> notes) {
-    Survey.Example unclear = survey.ambiguity(layout.delimiter() == ';');
-    if (unclear != null) {
-      throw file.error(
-          unclear.line(),
-          ("%s in column %s can be read in more than one way; pass --decimal-comma, or"
-                  + " --text-column to keep it as text, or write it without thousands marks")
-              .formatted(quote(unclear.cell()), column));
+  private void settleTypes(Surveys all, Consumer<String> notes) {
+    Set<String> names = byName().keySet();
+    List<Survey> pooled = names.stream().map(name -> all.of(name, names)).toList();
+    List<Survey> numeric = pooled.stream().filter(survey -> !survey.saw(Shape.TEXT)).toList();
+    var clues =
+        new Survey.Clues(
+            options.decimalMark,
+            layout.dialect().delimiter(),
+            numeric.stream().anyMatch(survey -> survey.saw(Shape.POINT)),
+            numeric.stream().anyMatch(survey -> survey.saw(Shape.COMMA)));
+    for (int i = 0; i < surveys.length; i++) {
+      Survey own = surveys[i];
+      if (own != null) {
+        Reading reading = all.of(columns.get(i).name(), names).reading(clues, header.holdsIds(i));
+        own.explain(reading, notes);
+        readings[i] = reading;
+      }
     }
-    Survey.Example gap = survey.gap();
-    if (gap != null) {
-      notes.accept("in column %s, %s is taken as missing".formatted(column, quote(gap.cell())));
+  }
+
+  private Map<Integer, IdSpelling> surveyIds() {
+    Map<Integer, IdSpelling> ids = new HashMap<>();
+    boolean semicolons = layout.dialect().delimiter() == ';';
+    for (int i = 0; i < columns.size(); i++) {
+      if (columns.get(i).role().isIdentity()) {
+        ids.put(i, new IdSpelling(header.title(i), header.isNumeric(i), semicolons));
+      }
     }
-    String surprise = survey.surprise();
-    if (surprise != null) {
-      notes.accept("column " + column + " " + surprise);
+    try {
+      forEachLine(
+          (cells, reader) ->
+              ids.forEach(
+                  (i, spelling) -> {
+                    if (i < cells.size()
+                        && !cells.get(i).isEmpty()
+                        && !file.nulls().isEnd(cells.get(i))) {
+                      spelling.add(cells.get(i));
+                    }
+                  }));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return ids;
   }
 
   private void forEachLine(LineAction action) throws IOException {
-    int needed = options.header ? Cells.width(layout.titles()) : columns.size();
-    try (var lines = new Cells(file, layout.delimiter())) {
-      for (List<String> cells; (cells = lines.next()) != null; ) {
+    List<String> formatRow = layout.formatRow(file);
+    String comment = options.comment == null && layout.isRdb(file) ? "#" : options.comment;
+    try (var reader = new Cells(file, layout.dialect())) {
+      for (List<String> cells; (cells = reader.next()) != null; ) {
         // Files that were joined end to end repeat their header.
-        if (lines.line() < layout.line() || (options.header && cells.equals(layout.titles()))) {
+        if (reader.line() < layout.line()
+            || (options.header && cells.equals(layout.titles()))
+            || cells.equals(formatRow)
+            || (comment != null && !reader.isQuoted(0) && cells.getFirst().startsWith(comment))) {
           continue;
         }
         try {
-          if (cells.size() < needed || Cells.width(cells) > columns.size()) {
-            throw new BadValue(
-                "%d cells, where line %d has %d; check the delimiters and quotes, and remove lines"
-                    + " that are no part of the table",
-                cells.size(), layout.line(), needed);
-          }
-          if (!action.accept(cells, lines.line())) {
-            return;
-          }
+          check(cells, reader);
+          action.accept(cells, reader);
         } catch (BadValue e) {
-          throw file.error(lines.line(), e.cause());
+          throw file.error(reader.line(), e.cause());
         }
       }
     }
   }
 
-  private Row row(List<String> cells, long line) {
-    var row = new Row(line);
+  private void check(List<String> cells, Cells reader) {
+    String first = cells.getFirst();
+    if (first.startsWith("#")
+        && options.comment == null
+        && !reader.isQuoted(0)
+        && !Numerals.isGap(first)
+        && columns.getFirst().type() != CellType.TEXT) {
+      throw new BadValue(
+          "%s may begin a comment; pass --comment '#' if it does, or --text-column 1 if it is data",
+          quote(first));
+    }
+    if (!layout.fits(cells)) {
+      throw new BadValue(
+          "%d cells, where line %d has %d; check --delimiter and --quotes, and remove lines that"
+              + " are no part of the table, or pass --skip-lines for those above it",
+          cells.size(), layout.line(), Cells.width(layout.titles()));
+    }
+  }
+
+  private Row row(List<String> cells, Cells reader) {
+    var row = new Row(reader.line(), file);
     for (int i = 0; i < Math.min(columns.size(), cells.size()); i++) {
       Column column = columns.get(i);
       String cell = cells.get(i);
-      if (cell.isEmpty() || column.role() == Role.IGNORED) {
-        continue;
-      }
-      if (column.role() != Role.PROP) {
-        boolean shorten = pointZero.get(i) && !options.nulls.contains(cell);
-        row.setName(column, shorten ? cell.substring(0, cell.length() - 2) : cell, options.nulls);
-      } else if (!Row.isNullProp(cell, options.nulls)) {
-        addProp(row, column, cell, surveys[i] != null);
+      if (column.role() == Role.PROP) {
+        boolean empty = cell.isEmpty() || file.nulls().isProp(cell);
+        row.setProp(column, empty ? null : value(i, cell, reader.isQuoted(i)));
+      } else if (!cell.isEmpty() && column.role() != Role.IGNORED) {
+        row.setName(column, name(i, cell));
       }
     }
     return row;
   }
 
-  private void addProp(Row row, Column column, String cell, boolean inferred) {
-    CellType type = column.type() == null ? CellType.TEXT : column.type();
-    if (inferred && type != CellType.TEXT && Survey.isGap(cell)) {
-      return;
+  private String name(int index, String cell) {
+    Column column = columns.get(index);
+    if (!column.role().isIdentity()
+        || column.type() == CellType.TEXT
+        || IdSpelling.isPlain(cell)
+        || (column.role().isEnd() && file.nulls().isEnd(cell))) {
+      return cell;
     }
-    // Where the survey let commas through, they are decimal marks.
-    boolean decimalComma = inferred || options.decimalComma;
+    String id = Objects.requireNonNull(spellings.get().get(index)).id(cell);
+    if (!id.equals(cell)) {
+      respelled.set(index);
+    }
+    return id;
+  }
+
+  private @Nullable Value value(int index, String cell, boolean quoted) {
+    Column column = columns.get(index);
+    Reading reading = readings[index];
     try {
-      row.addProp(column.name(), column.list() ? list(type, cell) : type.parse(cell, decimalComma));
+      if (reading != null) {
+        return reading.parse(cell, quoted);
+      }
+      CellType type = Objects.requireNonNull(column.type());
+      return column.list() ? list(type, cell) : type.parse(cell, options.decimalMark);
     } catch (BadValue e) {
       throw new BadValue("in column %s, %s", quote(column.name()), e.cause());
     }
@@ -227,9 +265,13 @@ final class DelimitedFile {
     for (String item : LIST_SEPARATOR.split(cell)) {
       String text = type == CellType.TEXT ? item.replace("\\;", ";") : item.strip();
       if (type == CellType.TEXT || !text.isEmpty()) {
-        list.addValues(type.parse(text, options.decimalComma));
+        list.addValues(type.parse(text, options.decimalMark));
       }
     }
     return Value.newBuilder().setList(list).build();
+  }
+
+  private String title(int index) {
+    return quote(header.title(index));
   }
 }

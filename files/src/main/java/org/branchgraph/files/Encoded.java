@@ -2,15 +2,12 @@ package org.branchgraph.files;
 
 import static org.branchgraph.files.BadValue.quote;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.IdHash;
 import org.branchgraph.api.Link;
-import org.branchgraph.api.Prop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,23 +16,30 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 sealed interface Encoded {
-  HashFunction HASH = Hashing.farmHashFingerprint64();
   int CONTENT_BYTES_MAX = 16 << 20;
   int EDIT_BYTES_MAX = 64 << 20;
 
   long line();
 
-  record EntityRow(long line, Id id, byte[] bytes, long hash) implements Encoded {}
+  /**
+   * An entity.
+   *
+   * @param hash of all but the far end, in which the rows of a river that splits differ
+   * @param farEnd the column that names the other end of the row's link, if it is one too
+   */
+  record EntityRow(long line, Id id, byte[] bytes, long hash, @Nullable Column farEnd)
+      implements Encoded {}
 
   /** A row that names at most one end. An outlet links to nothing, but is an entity. */
-  record LooseEnd(long line, @Nullable Id id) implements Encoded {}
+  record LooseEnd(long line, @Nullable Id id, boolean isSource) implements Encoded {}
 
   /**
    * A link.
    *
    * @param name a hash of its ends, type and key
-   * @param props a hash of its props
+   * @param props a hash of its props, if it is keyed
    * @param keyed whether the row gave the key
+   * @param typeIsPlain whether a column that is just called "type" gave the type
    */
   record LinkRow(
       long line,
@@ -45,7 +49,8 @@ sealed interface Encoded {
       byte[] bytes,
       long name,
       long props,
-      boolean keyed)
+      boolean keyed,
+      boolean typeIsPlain)
       implements Encoded {
     /**
      * The link for a row without a key, if so many said the same before. So parallel links stay
@@ -55,7 +60,7 @@ sealed interface Encoded {
     byte[] repeated(int earlier) {
       return earlier == 0
           ? bytes
-          : checked(link.toBuilder().setKey(link.getKey() + "-" + earlier).build());
+          : checked(link.toBuilder().setKey(LinkKeys.repeated(link.getKey(), earlier)).build());
     }
   }
 
@@ -70,7 +75,14 @@ sealed interface Encoded {
     entity.setType(Objects.requireNonNullElse(row.type, options.type));
     entity.setKept(row.kept || (options.attach && !row.id.equals(Outline.ROOT)));
     byte[] bytes = checked(entity.build());
-    return new EntityRow(row.line, Id.of(row.id), bytes, IdHash.wide(bytes, 0, bytes.length));
+    Column farEnd = row.farEnd;
+    byte[] compared = bytes;
+    if (farEnd != null) {
+      row.props.removeIf(prop -> prop.getName().equals(farEnd.name()));
+      compared = entity.clearProps().addAllProps(row.props).build().toByteArray();
+    }
+    long hash = IdHash.wide(compared, 0, compared.length);
+    return new EntityRow(row.line, Id.of(row.id), bytes, hash, farEnd);
   }
 
   /**
@@ -82,28 +94,26 @@ sealed interface Encoded {
   static Encoded link(Row row, ImportOptions options, boolean alsoEntity) {
     if (row.source == null || row.target == null) {
       String end = row.source == null ? row.target : row.source;
-      return new LooseEnd(row.line, end == null ? null : Id.of(end));
+      return new LooseEnd(row.line, end == null ? null : Id.of(end), row.source != null);
     }
-    // A sum, so that the order of the columns does not matter.
-    long props = 0;
-    for (Prop prop : row.props) {
-      props += HASH.hashBytes(prop.toByteArray()).asLong();
-    }
+    long props = row.key == null ? 0 : LinkKeys.hash(row.props);
+    String key = row.key != null ? row.key : alsoEntity ? LinkKeys.PLAIN : LinkKeys.of(row.props);
     Id source = Id.of(row.source);
     Id target = Id.of(row.target);
     Link link =
         Link.newBuilder()
             .setSource(row.source)
-            .setType(Objects.requireNonNullElse(row.type, options.linkType))
+            .setType(Objects.requireNonNullElse(row.type, options.defaultLinkType()))
             .setTarget(row.target)
-            .setKey(row.key == null ? Long.toHexString(alsoEntity ? 0 : props) : row.key)
+            .setKey(key)
             .addAllProps(row.props)
             .build();
     long name = HashCommon.murmurHash3(source.hash()) + target.hash();
     name = HashCommon.murmurHash3(name) + Id.of(link.getType()).hash();
     name = HashCommon.murmurHash3(name) + Id.of(link.getKey()).hash();
     byte[] bytes = checked(link);
-    return new LinkRow(row.line, source, target, link, bytes, name, props, row.key != null);
+    return new LinkRow(
+        row.line, source, target, link, bytes, name, props, row.key != null, row.typeIsPlain);
   }
 
   private static byte[] checked(MessageLite subject) {

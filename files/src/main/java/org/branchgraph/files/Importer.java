@@ -2,28 +2,31 @@ package org.branchgraph.files;
 
 import static org.branchgraph.files.BadValue.quote;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.Link;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.NotFoundException;
-import org.branchgraph.pump.Workers;
 
 /** Loads files into a branch. */
 public final class Importer {
   private static final int TRIES_MAX = 3;
-  private static final int IDS_PER_LOOKUP = 2_000;
-  private static final int LOOKUP_THREADS = 8;
+  private static final int SOURCES_SAMPLED = 2_000;
 
   /**
    * What an import did.
@@ -32,13 +35,15 @@ public final class Importer {
    * @param links the files' own, without the skipped
    * @param attached the links added from root
    * @param skipped the links left out for a missing end
+   * @param removed the links of earlier imports that the files replace
    */
-  public record Result(long entities, long links, long attached, long skipped) {}
+  public record Result(long entities, long links, long attached, long skipped, long removed) {}
 
   private final Staging staging;
   private final Outline outline;
   private final ImportOptions options;
   private final Progress progress;
+  private long removed;
 
   private Importer(Staging staging, ImportOptions options, Progress progress) {
     this.staging = staging;
@@ -70,9 +75,12 @@ public final class Importer {
       }
       for (int tries = 1; ; tries++) {
         try (var workspace = new Workspace(branch)) {
-          Result result = importer.write(workspace, checkpoint);
+          Result result = importer.write(workspace, checkpoint, tries > 1 || !checkpoint.isEmpty());
           checkpoint.discard();
           return result;
+        } catch (BadFileException e) {
+          checkpoint.discard();
+          throw e;
         } catch (NotFoundException e) {
           // The node that held the collector off was lost, or someone deleted an entity.
           checkpoint.discard();
@@ -85,42 +93,70 @@ public final class Importer {
     }
   }
 
-  private Result write(Workspace workspace, Checkpoint checkpoint) {
+  private Result write(Workspace workspace, Checkpoint checkpoint, boolean resumed) {
+    var reconciler = new Reconciler(staging, options.existing, workspace, progress, resumed);
     List<Integer> undeclared = staging.undeclared();
-    List<Integer> missing = absent(workspace, undeclared);
+    List<Integer> missing = reconciler.lookUp(inStoredOrder(undeclared));
     List<Integer> created = settle(missing);
     CompletableFuture<List<String>> heads =
         CompletableFuture.supplyAsync(() -> options.attach ? outline.heads() : List.of());
     var writer = new BatchWriter(workspace, checkpoint, progress);
+    List<Integer> described =
+        IntArrayList.toList(
+            IntStream.range(0, outline.size())
+                .filter(i -> (i == 0 || staging.isDeclared(i)) && reconciler.isDescribed(i)));
+    var removal = new FutureTask<Void>(() -> removeObsolete(reconciler, described, writer), null);
+    // New entities have no links to compare, and creating them shows that they are new.
+    if (resumed || missing.size() < undeclared.size() || anyExists(workspace, described)) {
+      runOnce(removal);
+    }
     checkpoint.begin(workspace.startStamp());
-    writeEntities(writer, created);
+    writeEntities(writer, created, () -> runOnce(removal));
     if (options.attach && missing.size() < undeclared.size()) {
       List<String> ends = Lists.transform(inStoredOrder(undeclared), outline::id);
       new Keeper(workspace, progress, true).change(ends.iterator(), null);
     }
     int links = (int) IntStream.range(0, staging.links.size()).filter(outline::isLinkKept).count();
     progress.begin("links written", links);
-    writer.writeLinks(staging.links, outline::isLinkKept);
+    writer.writeLinks(staging.links, outline::isLinkKept, reconciler::isUnchanged);
     boolean allAreNew = writer.wereAllNew() && missing.size() == undeclared.size();
     int attached = new Attacher(workspace, writer, progress).attach(heads.join(), allAreNew);
     return new Result(
-        staging.entityCount() + created.size(), links, attached, staging.links.size() - links);
+        staging.entityCount() + created.size(),
+        links,
+        attached,
+        staging.links.size() - links,
+        removed);
   }
 
-  /** The entities that links name, and that are neither in the files nor on the branch. */
-  private List<Integer> absent(Workspace workspace, List<Integer> undeclared) {
-    var absent = new ConcurrentSkipListSet<Integer>();
-    Workers.threads(LOOKUP_THREADS)
-        .forEach(
-            Lists.partition(inStoredOrder(undeclared), IDS_PER_LOOKUP),
-            numbers -> {
-              List<String> ids = Lists.transform(numbers, outline::id);
-              List<? extends Optional<?>> found = workspace.run(tx -> tx.getMany(ids, false));
-              IntStream.range(0, ids.size())
-                  .filter(i -> found.get(i).isEmpty())
-                  .forEach(i -> absent.add(numbers.get(i)));
-            });
-    return List.copyOf(absent);
+  /** Looks at a sample, so that files are as a rule refused before anything is written. */
+  private boolean anyExists(Workspace workspace, List<Integer> entities) {
+    int step = Math.max(1, Math.ceilDiv(entities.size(), SOURCES_SAMPLED));
+    List<String> ids =
+        IntStream.iterate(0, i -> i < entities.size(), i -> i + step)
+            .mapToObj(i -> outline.id(entities.get(i)))
+            .toList();
+    return !ids.isEmpty()
+        && workspace.run(tx -> tx.getMany(ids, false)).stream().anyMatch(Optional::isPresent);
+  }
+
+  /** This goes before the entities are written, as their old props tell which links were theirs. */
+  private void removeObsolete(Reconciler reconciler, List<Integer> described, BatchWriter writer) {
+    reconciler.lookUp(inStoredOrder(described));
+    List<Link> obsolete = reconciler.obsolete();
+    writer.unlink(obsolete);
+    removed += obsolete.size();
+  }
+
+  /** Every caller waits for the task, and gets its failure. */
+  private static void runOnce(FutureTask<Void> task) {
+    task.run();
+    try {
+      Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Deals with the missing entities as the options say, and returns those to be created. */
@@ -139,12 +175,13 @@ public final class Importer {
     return List.of();
   }
 
-  private void writeEntities(BatchWriter writer, List<Integer> created) {
+  private void writeEntities(BatchWriter writer, List<Integer> created, Runnable beforeChange) {
     progress.begin(
         "entities written",
         created.size() + staging.entities.stream().mapToLong(Spool::size).sum());
     for (int file = 0; file < staging.entities.size(); file++) {
-      writer.writeEntities("file " + file, staging.entities.get(file), staging.additions.get(file));
+      writer.writeEntities(
+          "file " + file, staging.entities.get(file), staging.additions.get(file), beforeChange);
     }
     Entity entity = Entity.newBuilder().setType(options.type).setKept(options.attach).build();
     writer.write(

@@ -15,48 +15,71 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
-/** A file to import, in whichever format it has. */
-record InputFile(Path path, Kind kind, ImportOptions options) {
+/**
+ * A file to import, in whichever format it has.
+ *
+ * @param isEntitiesAndLinks whether the import reads it as both
+ * @param isPart whether it is one of a data set's parts, which a program has cut
+ * @param foundColumns collects the names in options for which any file has a column
+ */
+record InputFile(
+    Path path,
+    Kind kind,
+    boolean isEntitiesAndLinks,
+    boolean isPart,
+    ImportOptions options,
+    Nulls nulls,
+    Set<String> foundColumns) {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
   private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
-  /** Hands over the rows, and notes on how the file was understood. */
-  void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
-    if (!Files.exists(path)) {
-      throw new NoSuchFileException(path.toString());
-    }
-    if (!Files.isRegularFile(path)) {
-      throw new BadFileException(
-          path, "it is a folder or a pipe; name a file, and repeat the option for several");
-    }
+  /** Looks the file over. */
+  Table open() {
     try {
-      readByFormat(rows, note -> notes.accept(path + ": " + note));
-    } catch (UncheckedIOException e) {
-      throw damagedOr(Objects.requireNonNull(e.getCause()));
+      if (!Files.exists(path)) {
+        throw new NoSuchFileException(path.toString());
+      }
+      if (!Files.isRegularFile(path)) {
+        throw new BadFileException(path, "it is a pipe or a device; name a file or a folder");
+      }
+      boolean parquet = startsWith("PAR1");
+      Table table = parquet ? new ParquetFile(this) : openText();
+      return parquet || isPart ? new Partition(table, this) : table;
     } catch (IOException e) {
       throw damagedOr(e);
+    } catch (UncheckedIOException e) {
+      throw damagedOr(Objects.requireNonNull(e.getCause()));
     }
   }
 
-  private void readByFormat(Consumer<Row> rows, Consumer<String> notes) throws IOException {
-    if (startsWith("PAR1")) {
-      ParquetFile.read(this, rows, notes);
-    } else if (startsWith("PK\3\4")) {
+  /** Hands over the rows, and notes on how the file was understood. */
+  void read(Table table, Surveys all, Consumer<Row> rows, Consumer<String> notes) {
+    try {
+      table.read(all, rows, note -> notes.accept(path + ": " + note));
+    } catch (IOException e) {
+      throw damagedOr(e);
+    } catch (UncheckedIOException e) {
+      throw damagedOr(Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  private Table openText() throws IOException {
+    if (startsWith("PK\3\4")) {
       throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
     } else if (JSON_NAME.matcher(path.toString()).find()
         || JSON_START.matcher(beginning(200)).lookingAt()) {
-      JsonLinesFile.read(this, rows);
-    } else if (!beginning(1 << 16).isBlank()) {
-      new DelimitedFile(this).read(rows, notes);
-    } else {
-      notes.accept("it is empty");
+      return (all, rows, notes) -> JsonLinesFile.read(this, rows);
+    } else if (beginning(1 << 16).isBlank()) {
+      return (all, rows, notes) -> notes.accept("it is empty");
     }
+    return new DelimitedFile(this);
   }
 
   /** Bytes that are no text become a lone surrogate, so that the error can name the very line. */

@@ -10,8 +10,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.branchgraph.api.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one JSON object to a row. Its props stand beside the id or, as export writes them, in an
@@ -26,6 +29,10 @@ final class JsonLinesFile {
   /** Each row has its own keys, but most files have few sets of them. */
   private final Map<List<String>, List<Column>> headers = new HashMap<>();
 
+  // Most writers leave out what is null, such as an outlet's target. But some row has to have it.
+  private @Nullable BadFileException lacksEnd;
+  private boolean sawEnds;
+
   private JsonLinesFile(InputFile file, JsonParser json) {
     this.file = file;
     this.json = json;
@@ -33,7 +40,11 @@ final class JsonLinesFile {
 
   static void read(InputFile file, Consumer<Row> rows) throws IOException {
     try (JsonParser json = JsonValues.JSON.createParser(file.text().openStream())) {
-      new JsonLinesFile(file, json).readAll(rows);
+      var reader = new JsonLinesFile(file, json);
+      reader.readAll(rows);
+      if (reader.lacksEnd != null && !reader.sawEnds && !file.isPart()) {
+        throw reader.lacksEnd;
+      }
     }
   }
 
@@ -66,22 +77,25 @@ final class JsonLinesFile {
   }
 
   private Row row(long line) throws IOException {
-    var row = new Row(line);
+    var row = new Row(line, file);
     List<String> names = new ArrayList<>();
     List<Value> values = new ArrayList<>();
     boolean exported = false;
+    BiConsumer<String, Value> fields =
+        (name, value) -> {
+          if (name.equals("content") && value.hasData() && file.kind() == Kind.ENTITIES) {
+            row.content = value.getData();
+          } else {
+            names.add(name);
+            values.add(value);
+          }
+        };
     for (String name; (name = json.nextFieldName()) != null; ) {
       if (json.nextToken() == JsonToken.START_OBJECT && name.equals("props")) {
         readProps(row);
         exported = true;
-        continue;
-      }
-      Value value = value(name);
-      if (name.equals("content") && value.hasData() && file.kind() == Kind.ENTITIES) {
-        row.content = value.getData();
       } else {
-        names.add(name);
-        values.add(value);
+        readField(name, fields);
       }
     }
     // In a row whose props stand beside the id, "kept" is one of them.
@@ -90,9 +104,9 @@ final class JsonLinesFile {
       names.remove(kept);
       row.kept = values.remove(kept).getFlag();
     }
-    List<Column> columns = header(names);
+    List<Column> columns = header(names, line);
     for (int i = 0; i < columns.size(); i++) {
-      row.set(columns.get(i), values.get(i), file.options().nulls);
+      row.set(columns.get(i), i < values.size() ? values.get(i) : Value.getDefaultInstance());
     }
     return row;
   }
@@ -100,22 +114,57 @@ final class JsonLinesFile {
   private void readProps(Row row) throws IOException {
     for (String name; (name = json.nextFieldName()) != null; ) {
       json.nextToken();
-      row.set(Column.prop(name), value(name), file.options().nulls);
+      readField(name, (prop, value) -> row.set(Header.prop(prop, file), value));
     }
   }
 
-  private Value value(String name) throws IOException {
+  /** The fields of an object become props with names such as {@code box.xmin}. */
+  private void readField(String name, BiConsumer<String, Value> fields) throws IOException {
+    if (file.options().ignoredColumns.contains(name)) {
+      file.foundColumns().add(name);
+      json.skipChildren();
+      return;
+    }
+    String inner = null;
+    boolean object = json.hasToken(JsonToken.START_OBJECT);
+    if (object && !JsonValues.isTag(inner = json.nextFieldName())) {
+      for (; inner != null; inner = json.nextFieldName()) {
+        json.nextToken();
+        readField(name + "." + inner, fields);
+      }
+      return;
+    }
     try {
-      return JsonValues.read(json);
+      fields.accept(name, object ? JsonValues.readTagged(json, inner) : JsonValues.read(json));
     } catch (BadValue e) {
       throw new BadValue("in %s, %s", quote(name), e.cause());
     }
   }
 
-  private List<Column> header(List<String> names) {
+  private List<Column> header(List<String> names, long line) {
     if (headers.size() == HEADERS_MAX) {
       headers.clear();
     }
-    return headers.computeIfAbsent(names, key -> Header.parse(key, file.kind(), file.options()));
+    return headers.computeIfAbsent(
+        names, key -> Header.parse(withEnds(key, line), file).distinct().columns());
+  }
+
+  /** Adds the name of a link's end, if the row has only the other. */
+  private List<String> withEnds(List<String> names, long line) {
+    ImportOptions options = file.options();
+    boolean mayLack =
+        file.isEntitiesAndLinks() || (file.kind() == Kind.LINKS && options.targetColumn != null);
+    String lacking = mayLack ? Header.lackingEnd(names, file) : null;
+    if (lacking == null) {
+      sawEnds = true;
+      return names;
+    }
+    if (lacksEnd == null) {
+      lacksEnd =
+          file.error(
+              line,
+              "no row has %s; check --source-column and --target-column".formatted(quote(lacking)));
+    }
+    return Stream.concat(names.stream(), Stream.of(lacking)).toList();
   }
 }

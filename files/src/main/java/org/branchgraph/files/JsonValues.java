@@ -96,12 +96,20 @@ public final class JsonValues {
       case VALUE_NULL -> value.clearKind();
       case VALUE_TRUE, VALUE_FALSE -> value.setFlag(json.getBooleanValue());
       case VALUE_STRING -> value.setText(json.getText());
-      case VALUE_NUMBER_FLOAT -> value.setReal(json.getDoubleValue());
+      case VALUE_NUMBER_FLOAT -> value.setReal(real(json));
       case VALUE_NUMBER_INT -> value.setInteger(integer(json));
       case START_ARRAY -> value.setList(list(json));
-      default -> readTagged(json, value);
+      default -> value.mergeFrom(readTagged(json, json.nextFieldName()));
     }
     return value.build();
+  }
+
+  private static double real(JsonParser json) throws IOException {
+    double real = json.getDoubleValue();
+    if (Double.isInfinite(real) && CellType.nonFinite(json.getText()) == null) {
+      throw new BadValue("%s is beyond a double; put it in quotes", BadValue.quote(json.getText()));
+    }
+    return real;
   }
 
   private static long integer(JsonParser json) throws IOException {
@@ -115,15 +123,21 @@ public final class JsonValues {
     var list = ValueList.newBuilder();
     while (json.nextToken() != JsonToken.END_ARRAY) {
       if (json.hasToken(JsonToken.START_ARRAY) || json.hasToken(JsonToken.VALUE_NULL)) {
-        throw new BadValue("a list may hold neither lists nor null; flatten it");
+        throw new BadValue(
+            "a list may hold neither lists nor null; flatten it, or pass --ignore-column");
       }
       list.addValues(read(json));
     }
     return list;
   }
 
-  private static void readTagged(JsonParser json, Value.Builder value) throws IOException {
-    String tag = json.nextFieldName();
+  static boolean isTag(@Nullable String name) {
+    return BYTES.equals(name) || DOUBLE.equals(name);
+  }
+
+  /** Reads the rest of an object, whose first name has been read. */
+  static Value readTagged(JsonParser json, @Nullable String tag) throws IOException {
+    var value = Value.newBuilder();
     boolean text = tag != null && json.nextToken() == JsonToken.VALUE_STRING;
     if (text && BYTES.equals(tag)) {
       value.setData(ByteString.copyFrom(json.getBinaryValue()));
@@ -132,8 +146,9 @@ public final class JsonValues {
     }
     if (value.getKindCase() == Value.KindCase.KIND_NOT_SET
         || json.nextToken() != JsonToken.END_OBJECT) {
-      throw new BadValue("a prop cannot hold an object; flatten it, or write it as text");
+      throw new BadValue("a prop cannot hold an object; flatten it, or pass --ignore-column");
     }
+    return value.build();
   }
 
   /** There are many NaNs, and a digest tells them apart. All but the usual one go by their bits. */
@@ -147,6 +162,6 @@ public final class JsonValues {
   private static double unspell(String text) {
     return text.matches("0x\\p{XDigit}{16}")
         ? Double.longBitsToDouble(Long.parseUnsignedLong(text.substring(2), 16))
-        : CellType.REAL.parse(text.isEmpty() ? "?" : text, false).getReal();
+        : CellType.REAL.parse(text.isEmpty() ? "?" : text, null).getReal();
   }
 }

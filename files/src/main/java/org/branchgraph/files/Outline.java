@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The shape of the imported graph, in memory: its ids as numbers, and its links as pairs. */
 final class Outline {
@@ -39,6 +40,21 @@ final class Outline {
     }
   }
 
+  /** The id's number, or -1 if the files do not name it. */
+  int find(String text) {
+    Id id = Id.of(text);
+    for (long slot = id.hash(); ; slot++) {
+      int known = numbers.get(slot);
+      if (known < 0 || checks.getInt(known) == id.check()) {
+        return known;
+      }
+    }
+  }
+
+  BySource bySource() {
+    return new BySource();
+  }
+
   String id(int number) {
     return ids.get(number);
   }
@@ -70,7 +86,7 @@ final class Outline {
    * reverse keeps exactly those that nothing else reaches.
    */
   List<String> heads() {
-    var walks = new Walks();
+    var walks = bySource();
     var reached = (BitSet) dropped.clone();
     walks.mark(0, reached);
     var covered = (BitSet) reached.clone();
@@ -90,21 +106,27 @@ final class Outline {
   }
 
   /** The links as a list for each source. */
-  private final class Walks {
+  final class BySource {
     /** One more than the number of a source's first link, so that 0 can mean none. */
     private final int[] first = new int[size()];
 
     private final int[] next = new int[sources.size()];
     private final IntArrayList stack = new IntArrayList();
 
-    Walks() {
+    private BySource() {
       for (int link = 0; link < next.length; link++) {
         next[link] = first[sources.getInt(link)];
         first[sources.getInt(link)] = link + 1;
       }
     }
 
-    void mark(int start, BitSet marks) {
+    /** The numbers of an entity's outgoing links. */
+    IntStream links(int source) {
+      return IntStream.iterate(first[source], link -> link != 0, link -> next[link - 1])
+          .map(link -> link - 1);
+    }
+
+    private void mark(int start, BitSet marks) {
       marks.set(start);
       stack.push(start);
       while (!stack.isEmpty()) {

@@ -2,31 +2,27 @@ package org.branchgraph.files;
 
 import static org.branchgraph.files.BadValue.quote;
 
-import com.google.protobuf.ByteString;
-import dev.hardwood.metadata.LogicalType;
+import com.google.common.collect.Lists;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
-import dev.hardwood.row.PqList;
-import dev.hardwood.schema.FileSchema;
+import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.branchgraph.api.Value;
-import org.branchgraph.api.ValueList;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.files.Column.Role;
 
 /** Reads Parquet. A row's number stands for its line. */
-final class ParquetFile {
-  /** Where pandas keeps a data frame's row numbers. */
-  private static final String PANDAS_INDEX = "__index_level_0__";
+final class ParquetFile implements Table {
+  /** Where pandas keeps a data frame's index that has no name. */
+  static final String PANDAS_INDEX = "__index_level_0__";
 
   /** The library announces itself on standard error. A logger keeps its level only while held. */
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
@@ -35,27 +31,24 @@ final class ParquetFile {
     LIBRARY_LOG.setLevel(Level.WARNING);
   }
 
-  private ParquetFile() {}
+  /**
+   * A column, or a field of a structure, which becomes one with a name such as {@code box.xmin}.
+   *
+   * @param path its index in the row, and then in each structure
+   */
+  private record Field(String title, SchemaNode node, List<Integer> path) {}
 
-  static void read(InputFile file, Consumer<Row> rows, Consumer<String> notes) {
-    long line = 0;
-    try (var parquet = ParquetFileReader.open(dev.hardwood.InputFile.of(file.path()));
-        RowReader reader = parquet.rowReader()) {
-      FileSchema schema = parquet.getFileSchema();
-      List<SchemaNode> fields = schema.getRootNode().children();
-      List<String> titles = fields.stream().map(SchemaNode::name).toList();
-      List<Column> columns = new ArrayList<>(Header.parse(titles, file.kind(), file.options()));
-      Header.nameProps(columns, titles, file, notes);
-      while (reader.hasNext()) {
-        reader.next();
-        var row = new Row(++line);
-        for (int i = 0; i < columns.size(); i++) {
-          if (!reader.isNull(i) && !columns.get(i).name().equals(PANDAS_INDEX)) {
-            row.set(columns.get(i), value(fields.get(i), reader.getValue(i)), file.options().nulls);
-          }
-        }
-        rows.accept(row);
-      }
+  private final InputFile file;
+  private long line;
+
+  ParquetFile(InputFile file) {
+    this.file = file;
+  }
+
+  @Override
+  public void read(Surveys all, Consumer<Row> rows, Consumer<String> notes) {
+    try (var parquet = ParquetFileReader.open(dev.hardwood.InputFile.of(file.path()))) {
+      read(parquet, rows, notes);
     } catch (BadValue e) {
       throw line == 0 ? new BadFileException(file.path(), e.cause()) : file.error(line, e.cause());
     } catch (CancellationException e) {
@@ -68,61 +61,93 @@ final class ParquetFile {
     }
   }
 
-  private static Value value(SchemaNode field, @Nullable Object cell) {
-    if (!(cell instanceof PqList items)) {
-      return scalar(field.name(), field, cell);
+  private void read(ParquetFileReader parquet, Consumer<Row> rows, Consumer<String> notes)
+      throws IOException {
+    List<Field> fields = new ArrayList<>();
+    addFields(parquet.getFileSchema().getRootNode(), "", List.of(), fields);
+    List<String> titles = new ArrayList<>(Lists.transform(fields, Field::title));
+    RangeIndex index =
+        RangeIndex.of(parquet.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""));
+    if (index != null && !titles.contains(index.name()) && describesRows(index, parquet)) {
+      titles.add(index.name());
     }
-    SchemaNode element = field;
-    while (element instanceof SchemaNode.GroupNode group) {
-      element = group.children().getFirst();
+    Header header = Header.parse(titles, file);
+    int unnamed = header.columns().indexOf(Column.prop(PANDAS_INDEX));
+    if (unnamed >= 0 && (unnamed == fields.size() || isInteger(fields.get(unnamed)))) {
+      header.leaveOutRowNumbers(unnamed);
     }
-    var list = ValueList.newBuilder();
-    for (Object item : items.values()) {
-      list.addValues(scalar(field.name(), element, item));
-    }
-    return Value.newBuilder().setList(list).build();
-  }
-
-  /** Dates and times become ISO 8601 text. So do decimals that a double would round. */
-  private static Value scalar(String column, SchemaNode field, @Nullable Object cell) {
-    var value = Value.newBuilder();
-    switch (cell) {
-      case Boolean flag -> value.setFlag(flag);
-      case Float real -> value.setReal(real);
-      case Double real -> value.setReal(real);
-      case BigDecimal decimal -> setDecimal(value, decimal);
-      case Number integer -> value.setInteger(integer(field, integer));
-      case String text -> value.setText(text);
-      case Temporal time -> value.setText(time.toString());
-      case UUID uuid -> value.setText(uuid.toString());
-      case byte[] data -> value.setData(ByteString.copyFrom(data));
-      case null, default ->
-          throw new BadValue(
-              "column %s holds a structure, or null in a list; flatten it", quote(column));
-    }
-    return value.build();
-  }
-
-  private static void setDecimal(Value.Builder value, BigDecimal decimal) {
-    if (decimal.scale() <= 0 && decimal.toBigInteger().bitLength() < Long.SIZE) {
-      value.setInteger(decimal.longValue());
-    } else if (BigDecimal.valueOf(decimal.doubleValue()).compareTo(decimal) == 0) {
-      value.setReal(decimal.doubleValue());
-    } else {
-      value.setText(decimal.toPlainString());
+    List<Column> columns = header.withPropNames().columns();
+    header.notes().forEach(notes);
+    try (RowReader reader = parquet.rowReader()) {
+      while (reader.hasNext()) {
+        reader.next();
+        var row = new Row(++line, file);
+        for (int i = 0; i < fields.size(); i++) {
+          if (columns.get(i).role() != Role.IGNORED) {
+            row.set(columns.get(i), value(reader, fields.get(i), columns.get(i)));
+          }
+        }
+        if (index != null && columns.size() > fields.size()) {
+          row.set(columns.getLast(), index.at(line));
+        }
+        rows.accept(row);
+      }
     }
   }
 
-  private static long integer(SchemaNode field, Number integer) {
-    if (integer.longValue() >= 0
-        || !(field instanceof SchemaNode.PrimitiveNode leaf)
-        || !(leaf.logicalType() instanceof LogicalType.IntType type)
-        || type.isSigned()) {
-      return integer.longValue();
+  /** A tool that filters or cuts up a file may copy the metadata, which then fits no longer. */
+  private boolean describesRows(RangeIndex index, ParquetFileReader parquet) {
+    boolean unnamed = index.name().equals(PANDAS_INDEX);
+    if (unnamed && !file.options().namesColumn(PANDAS_INDEX)) {
+      return false;
     }
-    if (type.bitWidth() == Long.SIZE) {
-      throw new BadValue("column %s holds an integer beyond 63 bits", quote(field.name()));
+    long rows = parquet.getFileMetaData().numRows();
+    if (index.size() != rows && !file.options().ignoredColumns.contains(index.name())) {
+      throw new BadValue(
+          "the index %s is for %d rows, and the file has %d; write it as a column, or pass --ignore-column",
+          quote(index.name()), index.size(), rows);
     }
-    return integer.longValue() & ((1L << type.bitWidth()) - 1);
+    return true;
+  }
+
+  private static boolean isInteger(Field field) {
+    return field.node() instanceof SchemaNode.PrimitiveNode leaf
+        && leaf.type() == PhysicalType.INT64;
+  }
+
+  private void addFields(
+      SchemaNode.GroupNode struct, String prefix, List<Integer> path, List<Field> fields) {
+    for (int i = 0; i < struct.children().size(); i++) {
+      SchemaNode node = struct.children().get(i);
+      String title = prefix + node.name();
+      List<Integer> below = Stream.concat(path.stream(), Stream.of(i)).toList();
+      if (node instanceof SchemaNode.GroupNode group
+          && group.isStruct()
+          && !file.options().ignoredColumns.contains(title)) {
+        addFields(group, title + ".", below, fields);
+      } else {
+        fields.add(new Field(title, node, below));
+      }
+    }
+  }
+
+  private static Value value(StructAccessor row, Field field, Column column) {
+    StructAccessor struct = row;
+    for (int depth = 0; depth < field.path().size() - 1; depth++) {
+      if (struct.isNull(field.path().get(depth))) {
+        return Value.getDefaultInstance();
+      }
+      struct = struct.getStruct(field.path().get(depth));
+    }
+    StructAccessor holder = struct;
+    int index = field.path().getLast();
+    try {
+      return holder.isNull(index)
+          ? Value.getDefaultInstance()
+          : ParquetValues.of(
+              field.node(), column, holder.getValue(index), () -> holder.getRawValue(index));
+    } catch (BadValue e) {
+      throw new BadValue("in column %s, %s", quote(field.title()), e.cause());
+    }
   }
 }

@@ -1,14 +1,13 @@
 package org.branchgraph.files;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,7 +28,13 @@ final class ReadAhead {
 
   private static final CompletableFuture<Chunk> END = new CompletableFuture<>();
 
+  /** Hands over a file's rows and notes. */
+  interface Source {
+    void read(Consumer<Row> rows, Consumer<String> notes);
+  }
+
   private final InputFile file;
+  private final Source source;
   private final Function<Row, Encoded> encoding;
   private final BlockingQueue<CompletableFuture<Chunk>> chunks =
       new ArrayBlockingQueue<>(CHUNKS_AHEAD);
@@ -37,8 +42,9 @@ final class ReadAhead {
   private long bytes;
 
   /** The reading ends when the executor is shut down. */
-  ReadAhead(InputFile file, Function<Row, Encoded> encoding, Executor readers) {
+  ReadAhead(InputFile file, Source source, Function<Row, Encoded> encoding, Executor readers) {
     this.file = file;
+    this.source = source;
     this.encoding = encoding;
     readers.execute(this::read);
   }
@@ -67,9 +73,9 @@ final class ReadAhead {
     try {
       RuntimeException failure = null;
       try {
-        file.read(this::add, note -> send(List.of(note), null));
-      } catch (IOException e) {
-        failure = new UncheckedIOException(e);
+        source.read(this::add, note -> send(List.of(note), null));
+      } catch (CompletionException e) {
+        failure = e.getCause() instanceof RuntimeException cause ? cause : e;
       } catch (RuntimeException e) {
         failure = e;
       } catch (LinkageError | StackOverflowError e) {

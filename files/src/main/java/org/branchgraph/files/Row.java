@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.client.InvalidArgumentException;
@@ -27,8 +28,17 @@ final class Row {
   @Nullable String target;
   @Nullable String key;
 
-  Row(long line) {
+  /** Whether a plain column gave the type, which may not have been meant for that. */
+  boolean typeIsPlain;
+
+  /** The prop that names the other end of the entity's own link, in a table of both. */
+  @Nullable Column farEnd;
+
+  private final InputFile file;
+
+  Row(long line, InputFile file) {
     this.line = line;
+    this.file = file;
   }
 
   /** About how much memory its data takes. */
@@ -40,51 +50,93 @@ final class Row {
     return bytes;
   }
 
+  /** Whether the row has a value of its own for a column. */
+  boolean has(Column column) {
+    return column.role() == Role.TYPE
+        ? type != null
+        : props.stream().anyMatch(prop -> prop.getName().equals(column.name()));
+  }
+
   /** Takes a value from a format that has types of its own. */
-  void set(Column column, Value value, List<String> nulls) {
-    if (column.role() == Role.IGNORED || value.getKindCase() == Value.KindCase.KIND_NOT_SET) {
-      return;
-    }
+  void set(Column column, Value value) {
+    boolean empty = value.getKindCase() == Value.KindCase.KIND_NOT_SET;
     if (column.role() == Role.PROP) {
-      if (!value.hasText() || !isNullProp(value.getText(), nulls)) {
-        addProp(column.name(), value);
-      }
-    } else if (!(value.hasReal() && Double.isNaN(value.getReal()))) {
-      setName(column, asName(value), nulls);
+      boolean none = empty || file.nulls().isProp(value);
+      setProp(column, none ? null : column.type() == CellType.TEXT ? asText(value) : value);
+    } else if (column.role() != Role.IGNORED
+        && !empty
+        && !(value.hasReal() && Double.isNaN(value.getReal()))
+        && !(column.role().isEnd() && file.nulls().isProp(value))) {
+      setName(column, asName(value));
     }
   }
 
   /** Takes an id, a type or a key. */
-  void setName(Column column, String text, List<String> nulls) {
-    boolean end = column.role() == Role.SOURCE || column.role() == Role.TARGET;
-    if (end && (text.isEmpty() || nulls.contains(text))) {
+  void setName(Column column, String text) {
+    if (column.role().isEnd() && (text.isEmpty() || file.nulls().isEnd(text))) {
       return;
     }
     String name = checkedName(column.space().isEmpty() ? text : column.space() + text);
     switch (column.role()) {
       case ID -> id = text.isEmpty() ? null : name;
-      case TYPE -> type = type == null ? name : checkedName(type + ";" + name);
+      case TYPE -> {
+        typeIsPlain = !file.nulls().isProp(text);
+        type = typeIsPlain ? name : type;
+      }
+      case LABEL -> addLabels(name);
       case SOURCE -> source = name;
       case TARGET -> target = name;
       case KEY -> key = name;
       case PROP, IGNORED -> throw new IllegalArgumentException(column + " holds no names");
     }
+    if (!column.label().isEmpty()) {
+      addLabels(column.label());
+    }
     if (!column.name().isEmpty()) {
-      addProp(column.name(), Value.newBuilder().setText(text).build());
+      addProp(
+          column.name(),
+          Objects.requireNonNullElse(column.type(), CellType.TEXT).parse(text, null));
     }
   }
 
-  void addProp(String name, Value value) {
+  /**
+   * Takes a prop, or null for an empty cell. That leaves what the entity has, unless the row
+   * replaces it, or the prop would go on naming a link that is gone.
+   */
+  void setProp(Column column, @Nullable Value value) {
+    if (column.farEnd() != null) {
+      farEnd = column;
+    }
+    if (value != null) {
+      addProp(column.name(), value);
+    } else if (file.kind() == Kind.ENTITIES
+        && !column.name().isEmpty()
+        && (column.farEnd() != null || file.options().existing == ImportOptions.Existing.REPLACE)) {
+      addProp(column.name(), Value.getDefaultInstance());
+    }
+  }
+
+  private void addProp(String name, Value value) {
     if (name.isEmpty()) {
-      throw new BadValue("a column that holds data has no name; give it one");
+      throw new BadValue(
+          "a column that holds data has no name; give it one, or pass its number to --rename or --ignore-column");
     }
     checkUnicode(value);
     props.add(Prop.newBuilder().setName(checkedName(name)).setValue(value).build());
   }
 
-  /** River tables write 0 for "no reach", but in a prop it is a quantity like any other. */
-  static boolean isNullProp(String cell, List<String> nulls) {
-    return nulls.contains(cell) && !cell.equals("0");
+  private void addLabels(String labels) {
+    if (type == null || (";" + labels + ";").contains(";" + type + ";")) {
+      type = labels;
+    } else if (!(";" + type + ";").contains(";" + labels + ";")) {
+      type = checkedName(type + ";" + labels);
+    }
+  }
+
+  private static Value asText(Value value) {
+    return value.hasText() || value.hasList() || value.hasData()
+        ? value
+        : Value.newBuilder().setText(String.valueOf(Values.decode(value))).build();
   }
 
   /** Data frames turn a column of integers into doubles once it has a gap. */

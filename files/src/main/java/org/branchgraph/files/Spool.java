@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
@@ -87,19 +89,32 @@ final class Spool implements AutoCloseable {
 
   /** At least the edit's size. Where all are small, looking each up would be wasted. */
   int weight(int rank) {
-    return largest <= SMALL_BYTES ? largest : bytes(rank);
+    return largest <= SMALL_BYTES ? largest : bytes(number(rank));
   }
 
   /** The entity or link of an edit, still encoded. */
   ByteString subject(int rank) {
-    var bytes = new byte[bytes(rank)];
+    return added(number(rank));
+  }
+
+  /** The same decoded, by the number of edits that were added before it. */
+  <T> T parse(int number, Parser<T> parser) {
+    try {
+      return parser.parseFrom(added(number));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(new IOException("a temporary file is damaged", e));
+    }
+  }
+
+  private ByteString added(int number) {
+    var bytes = new byte[bytes(number)];
     MemorySegment.copy(
-        mapped, ValueLayout.JAVA_BYTE, offsets.getLong(number(rank)), bytes, 0, bytes.length);
+        mapped, ValueLayout.JAVA_BYTE, offsets.getLong(number), bytes, 0, bytes.length);
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
-  private int bytes(int rank) {
-    return (int) (offsets.getLong(number(rank) + 1) - offsets.getLong(number(rank)));
+  private int bytes(int number) {
+    return (int) (offsets.getLong(number + 1) - offsets.getLong(number));
   }
 
   @Override

@@ -98,7 +98,7 @@ class ReadingTest {
             "{\"id\":\"a\"}\n{\"id\":\"b\"\n{\"id\":\"c\"}", "line 2: this is not valid JSON"),
         Arguments.of("{\"id\":\"a\",\"x\":[[1]]}", "line 1: in 'x', a list may hold neither"),
         Arguments.of(
-            "{\"id\":\"a\",\"x\":{\"y\":1}}", "line 1: in 'x', a prop cannot hold an object"),
+            "{\"id\":\"a\",\"x\":[{\"y\":1}]}", "line 1: in 'x', a prop cannot hold an object"),
         Arguments.of("{\"id\":\"a\",\"x\":9223372036854775808}", "beyond 64 bits"),
         Arguments.of("{\"id\":\"\\ud800\"}", "is not valid text"));
   }

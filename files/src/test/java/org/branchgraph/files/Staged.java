@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -20,7 +22,7 @@ record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes
       for (Spool file : staging.entities) {
         for (ByteString subject : subjects(file)) {
           Entity entity = Entity.of(org.branchgraph.api.Entity.parseFrom(subject));
-          staged.entities.put(entity.id(), entity);
+          staged.entities.merge(entity.id(), entity, Staged::updated);
         }
       }
       for (ByteString subject : subjects(staging.links)) {
@@ -28,6 +30,24 @@ record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes
       }
     }
     return staged;
+  }
+
+  private static Entity updated(Entity first, Entity later) {
+    Map<String, Object> props = new LinkedHashMap<>(first.props());
+    props.putAll(later.props());
+    return new Entity(first.id(), first.type(), props, first.content(), first.kept());
+  }
+
+  /** The ids with their props, such as {@code a{km=1.5, name='Alder'} b{}}. */
+  String shown() {
+    return entities.values().stream()
+        .map(
+            entity ->
+                entity.id()
+                    + Maps.transformValues(
+                        entity.props(),
+                        value -> value instanceof String ? "'" + value + "'" : value))
+        .collect(Collectors.joining(" "));
   }
 
   /** In the order of their rows. */

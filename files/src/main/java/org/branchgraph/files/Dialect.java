@@ -1,0 +1,15 @@
+package org.branchgraph.files;
+
+import org.branchgraph.files.ImportOptions.Quotes;
+
+/**
+ * How a delimited file is split into cells.
+ *
+ * @param delimiter a space stands for any run of spaces
+ * @param skipped how many lines at the top are not read
+ */
+record Dialect(char delimiter, Quotes quotes, int skipped) {
+  Dialect with(Quotes other) {
+    return new Dialect(delimiter, other, skipped);
+  }
+}
