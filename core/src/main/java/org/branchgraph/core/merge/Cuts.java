@@ -53,10 +53,11 @@ final class Cuts {
   private final Reach inTarget;
   private final Set<String> followed = new HashSet<>();
   private final Set<String> lost = new LinkedHashSet<>();
+  private boolean anyCut;
   private long readsLeft = Long.MAX_VALUE;
 
   /** The merged graph is the target under what is written, tombstones included. */
-  Cuts(Sides sides, Side written, Memory memory) {
+  Cuts(Sides sides, Side written, Reach.Roots roots, Memory memory) {
     this.sides = sides;
     this.written = written;
     this.memory = memory;
@@ -68,14 +69,19 @@ final class Cuts {
                   .map(above -> Pages.visible(above, below.next()))
                   .toList();
             });
-    inMerged = new Reach(merged, memory);
-    inSource = new Reach(metered(sides.source()), memory);
-    inTarget = new Reach(metered(sides.target()), memory);
+    inMerged = new Reach(merged, roots, memory);
+    inSource = new Reach(metered(sides.source()), roots, memory);
+    inTarget = new Reach(metered(sides.target()), roots, memory);
   }
 
   /** The first entities of each part that is cut off, as far as they have been found. */
   Set<String> lost() {
     return lost;
+  }
+
+  /** Whether any removal that was looked at leads to an entity that is not reached. */
+  boolean anyCut() {
+    return anyCut;
   }
 
   /**
@@ -132,19 +138,17 @@ final class Cuts {
   }
 
   private void followFrom(Stream<ByteString> removed) {
-    List<String> heads =
-        removed
-            .map(key -> Keys.isKept(key) ? Keys.entity(key) : Keys.rest(key).get(1))
-            .distinct()
-            .toList();
-    for (List<String> some : Lists.partition(heads, ENTITIES_AT_ONCE)) {
+    for (List<ByteString> keys : Lists.partition(removed.toList(), ENTITIES_AT_ONCE)) {
       if (memory.isHalfFull()) {
         memory.close();
         followed.clear();
         List.of(inMerged, inSource, inTarget).forEach(Reach::forget);
       }
-      Set<String> open = new LinkedHashSet<>(some);
-      merged.missing(some).forEach(open::remove);
+      Set<String> open = new LinkedHashSet<>();
+      keys.stream().filter(Keys::isKept).forEach(key -> open.add(Keys.entity(key)));
+      Detours.without(merged, keys.stream().filter(key -> !Keys.isKept(key)).toList())
+          .forEach(link -> open.add(Keys.rest(link).get(1)));
+      merged.missing(open).forEach(open::remove);
       followDown(new ArrayDeque<>(open));
     }
   }
@@ -156,6 +160,7 @@ final class Cuts {
         some.add(open.remove());
       }
       List<String> cut = inMerged.filter(some, false).stream().filter(followed::add).toList();
+      anyCut |= !cut.isEmpty();
       lost.addAll(inTarget.filter(inSource.filter(cut, true), true));
       List<Span> links =
           cut.stream()

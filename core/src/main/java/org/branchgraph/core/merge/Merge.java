@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityChange;
@@ -151,14 +152,34 @@ final class Merge {
 
   /** Whether the target's later changes, together with the outcome, cut off what both reach. */
   boolean cutsOffWith(ChangePage changes, View later, Outcome outcome) {
-    if (cutting == null) {
-      return false;
+    return cutting != null
+        && searchCuts(
+            cutting.withTarget(side(later)),
+            outcome,
+            cuts -> {
+              cuts.follow(changes);
+              return !cuts.lost().isEmpty();
+            });
+  }
+
+  /**
+   * What both sides reach from the root must stay so, even if it is kept. Only where something is
+   * not can it matter what the kept entities reach.
+   *
+   * @return whether a search has returned true, after which there is no other
+   */
+  private boolean searchCuts(Sides sides, Outcome outcome, Predicate<Cuts> search) {
+    for (Reach.Roots roots : List.of(Reach.Roots.ROOT, Reach.Roots.ROOT_AND_KEPT)) {
+      try (Memory memory = new Memory(gateway.traversalMemory())) {
+        Cuts cuts = new Cuts(sides, outcome.written(), roots, memory);
+        if (search.test(cuts)) {
+          return true;
+        } else if (!cuts.anyCut()) {
+          break;
+        }
+      }
     }
-    try (Memory memory = new Memory(gateway.traversalMemory())) {
-      Cuts cuts = new Cuts(cutting.withTarget(side(later)), outcome.written(), memory);
-      cuts.follow(changes);
-      return !cuts.lost().isEmpty();
-    }
+    return false;
   }
 
   /** Each is read when it is wanted. */
@@ -215,17 +236,21 @@ final class Merge {
   private void settleCuts(Sides sides, View base, ThreeWay threeWay, Edits edits, Outcome outcome) {
     Iterable<ChangePage> targetChanges =
         () -> pages(new Delta(gateway, base, targetRead.get(), Part::isOwned), deadline).iterator();
-    try (Memory memory = new Memory(gateway.traversalMemory())) {
-      Cuts cuts = new Cuts(sides, outcome.written(), memory);
-      // Settling a conflict may drop a link that the source has added.
-      cuts.find(edits.cuts(), conflicts.any() ? null : targetChanges, outcome::expectLongSearch);
-      cuts.lost().forEach(conflicts::unreachable);
-      if (!isStopped()) {
-        Set<String> onPaths = cuts.onPaths();
-        threeWay.recover(onPaths);
-        cuts.mend(onPaths, edits);
-      }
-    }
+    // Settling a conflict may have dropped a link that the source added.
+    boolean settled = conflicts.any();
+    searchCuts(
+        sides,
+        outcome,
+        cuts -> {
+          cuts.find(edits.cuts(), settled ? null : targetChanges, outcome::expectLongSearch);
+          cuts.lost().forEach(conflicts::unreachable);
+          if (!isStopped()) {
+            Set<String> onPaths = cuts.onPaths();
+            threeWay.recover(onPaths);
+            cuts.mend(onPaths, edits);
+          }
+          return isStopped();
+        });
   }
 
   /** Hands over the source's changes, and the entities that its collector has removed. */

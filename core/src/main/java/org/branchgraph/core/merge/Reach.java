@@ -24,8 +24,8 @@ import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the root, or a kept entity, reaches given entities of one graph. It searches
- * against the links and stops at the first path, and what it learns serves later questions.
+ * Finds out whether the roots reach given entities of one graph. It searches against the links and
+ * stops at the first path, and what it learns serves later questions.
  */
 final class Reach {
   private static final int SPANS_AT_ONCE = 250;
@@ -34,6 +34,14 @@ final class Reach {
   private static final int LINKS_MIN = 16;
 
   private static final int LINKS_MAX = 2000;
+
+  /** Where paths may start. */
+  enum Roots {
+    /** As for a traversal of the graph. */
+    ROOT,
+    /** As for the collector. */
+    ROOT_AND_KEPT
+  }
 
   private enum State {
     OPEN,
@@ -74,6 +82,7 @@ final class Reach {
   }
 
   private final Side graph;
+  private final Roots roots;
   private final Memory memory;
   private final Map<String, Vertex> vertices = new HashMap<>();
 
@@ -82,7 +91,8 @@ final class Reach {
 
   private long linksRead;
 
-  Reach(Side graph, Memory memory) {
+  Reach(Side graph, Roots roots, Memory memory) {
+    this.roots = roots;
     this.graph = graph;
     this.memory = memory;
     forget();
@@ -146,7 +156,8 @@ final class Reach {
 
   /** Reads whether each is kept, and else a page of its incoming links. Returns their sources. */
   private List<Vertex> stepBack(List<Vertex> some) {
-    List<Vertex> unasked = some.stream().filter(vertex -> !vertex.asked).toList();
+    List<Vertex> unasked =
+        some.stream().filter(vertex -> roots == Roots.ROOT_AND_KEPT && !vertex.asked).toList();
     Iterator<List<Version>> kept =
         graph.read(Lists.transform(unasked, each -> Spans.of(Keys.kept(each.id)))).iterator();
     for (Vertex vertex : unasked) {

@@ -11,8 +11,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.pump.Merger;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Graph.Arc;
 import org.junit.jupiter.api.Test;
@@ -22,10 +25,13 @@ class MergeReachTest {
   @Test
   void twoDiversionsThatWereEachHarmlessConflictAndThePreferredSideKeepsItsLink() {
     play(
-        4,
+        8,
         merges -> {
           Site site = merges.site();
           merges.draw("main", "root>east>join>mouth", "root>west>join");
+          if (site.world.seed() > 4) {
+            site.branch("main").write(tx -> tx.edit(keep("join")));
+          }
           site.branch("main").fork("wet");
           merges.cut("main", "east", "join");
           merges.cut("wet", "west", "join");
@@ -36,7 +42,7 @@ class MergeReachTest {
           assertThat(conflicts(merges.merge("wet", "main"))).containsExactly("unreachable join");
           assertThat(site.graph("main")).isEqualTo(before);
 
-          boolean sourceWins = site.world.seed() > 2;
+          boolean sourceWins = site.world.seed() % 4 < 2;
           MergeResult result = merges.merge("wet", "main", sourceWins ? Side.SOURCE : Side.TARGET);
           assertThat(site.graph("main")).isEqualTo(sourceWins ? site.graph("wet") : before);
           assertThat(result.getLinks()).isEqualTo(sourceWins ? 2 : 0);
@@ -54,8 +60,7 @@ class MergeReachTest {
           site.branch("main")
               .fork("wet")
               .write(tx -> List.of(release("a"), keep("b")).forEach(tx::edit));
-          merges.cut("wet", "root", "d");
-          merges.cut("main", "root", "c");
+          List.of("c", "d").forEach(id -> merges.cut("main", "root", id));
           MergeResult result = merges.merge("wet", "main");
           assertThat(result.getConflictsList()).isEmpty();
           assertThat(result.getEntities()).isEqualTo(2);
@@ -78,6 +83,26 @@ class MergeReachTest {
           merges.cut("wet", "west", "join");
           merges.cut("main", "east", "join");
           assertThat(conflicts(merges.merge("wet", "main"))).containsExactly("unreachable join");
+        });
+  }
+
+  @Test
+  void damsThatBothSidesPutIntoALongRiverNeedNoWalkToTheRoot() {
+    play(
+        1,
+        merges -> {
+          Site site = merges.site();
+          merges.draw("main", "root>" + river(5000));
+          site.branch("main").fork("wet");
+          merges.draw("main", "r4000>weir>r4001");
+          merges.cut("main", "r4000", "r4001");
+          merges.draw("wet", "r4500>dam>r4501");
+          merges.cut("wet", "r4500", "r4501");
+          MergeRequest request = merges.request("wet", "main").build();
+          List<MergeProgress> ofLargeMerge = new ArrayList<>();
+          assertThat(Merger.merge(site.client.remote(), request, ofLargeMerge::add).getLinks())
+              .isEqualTo(3);
+          assertThat(ofLargeMerge).isEmpty();
         });
   }
 
