@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.ConflictException;
@@ -126,8 +127,8 @@ final class Audit {
     }
   }
 
-  void resolveLater(OutcomeUnknownException unknown, Runnable ifCommitted) {
-    unresolved.add(() -> Patience.resolve(unknown).ifPresent(stamp -> ifCommitted.run()));
+  void resolveLater(OutcomeUnknownException unknown, LongConsumer ifCommitted) {
+    unresolved.add(() -> Patience.resolve(unknown).ifPresent(ifCommitted));
   }
 
   void awaitSamples() {

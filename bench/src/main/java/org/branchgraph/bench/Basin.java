@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
@@ -65,6 +66,17 @@ public final class Basin {
 
   public static String id(int entity) {
     return entity == ROOT ? "root" : "r" + entity;
+  }
+
+  /** The inverse of {@link #id}; {@link #ROOT} for any id that is not the basin's own. */
+  static int number(String id) {
+    Integer number = id.startsWith("r") ? Ints.tryParse(id.substring(1)) : null;
+    return number == null ? ROOT : number;
+  }
+
+  boolean isLive(String id) {
+    int number = number(id);
+    return number != ROOT && number < live;
   }
 
   static long amountOf(Entity entity) {

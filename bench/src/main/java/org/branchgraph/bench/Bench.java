@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
@@ -103,6 +104,22 @@ public final class Bench {
   }
 
   private Scenarios mix(Branch main) {
+    Integer separate = workload.separateClients();
+    if (separate == null) {
+      return mix(main, List.of(database));
+    }
+    List<Database> clients =
+        Stream.generate(() -> Database.connect(venue.config().withStreams(1)))
+            .limit(separate)
+            .toList();
+    try {
+      return mix(main, clients);
+    } finally {
+      clients.forEach(Database::close);
+    }
+  }
+
+  private Scenarios mix(Branch main, List<Database> clients) {
     String baseName = venue.run() + "-base";
     if (team.isFirst()) {
       // The tag lets later generations fork at the same stamp, however short the retention.
@@ -110,7 +127,7 @@ public final class Bench {
     }
     team.meet("base");
     Branch base = Patience.get(() -> database.branch(baseName));
-    var trunk = new Scenario(main);
+    var trunk = new Scenario(clients.stream().map(client -> client.branch(main.info())).toList());
     var generations = new AtomicInteger();
     Supplier<Scenarios> forks =
         () -> {
@@ -119,12 +136,13 @@ public final class Bench {
             progress.accept(
                 String.format(Locale.ROOT, "Forking %,d branches", workload.branches().count()));
           }
-          return Scenarios.fork(database, team, workload.branches(), trunk, base, prefix);
+          return Scenarios.fork(database, clients, team, workload.branches(), trunk, base, prefix);
         };
     LocalCluster local = venue.local();
     Servers servers = local != null ? new LocalServers(local) : new RemoteServers(database);
     try (Database observer = Database.connect(venue.config().withStreams(1));
-        Passes passes = workload.gc() && team.isFirst() ? new Passes(database) : null) {
+        Passes passes =
+            workload.gc() && team.isFirst() ? new Passes(database, workload.gcPeriod()) : null) {
       Measurement.Outcome outcome =
           new Measurement(workload, database, observer, team, servers, findings, result, progress)
               .run(forks);
@@ -132,6 +150,9 @@ public final class Bench {
         passes.close();
         checkCollection(passes.finished(), outcome.tally(), main);
       }
+      progress.accept("Counting the stored edits");
+      long stored = StoredEdits.check(basin, outcome.scenarios(), team, findings);
+      result.put("edits_stored", team.sum("stored", stored));
       return outcome.scenarios();
     }
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Sum;
 import org.branchgraph.client.Entity;
@@ -57,13 +58,19 @@ final class Operations {
 
   private CompletableFuture<?> edit(Scenario scenario, long due) {
     Transaction tx = scenario.branch().transaction(Isolation.WEAK);
-    WeakEdits.Trace trace = edits.addTo(tx, scenario);
+    List<WeakEdits.Trace> traces = edits.addTo(tx, scenario);
+    LongConsumer book = stamp -> traces.forEach(trace -> trace.book().accept(stamp));
     return tx.commitAsync()
         .handle(
             (stamp, error) -> {
-              if (endCommit(Kind.WEAK_EDIT, scenario, due, error)
-                  && !audit.sample(scenario, stamp, trace, tally)) {
-                trace.ifUnsampled().run();
+              if (endCommit(Kind.WEAK_EDIT, scenario, due, error)) {
+                book.accept(stamp);
+                boolean sampled = audit.sample(scenario, stamp, traces.getLast(), tally);
+                traces
+                    .subList(0, traces.size() - (sampled ? 1 : 0))
+                    .forEach(trace -> trace.ifUnsampled().run());
+              } else if (causeOf(error) instanceof OutcomeUnknownException unknown) {
+                audit.resolveLater(unknown, book);
               }
               return true;
             });
@@ -131,8 +138,10 @@ final class Operations {
     Workload.Strong strong = workload.strong();
     var transfer =
         new Transfer(
-            draws.distinctEntities(strong.reads()), strong.writes(), draws.random().nextInt(1, 11));
-    String hub = draws.chance(strong.hubLinkShare()) ? Basin.id(draws.hub()) : null;
+            draws.distinctEntities(strong.reads()),
+            strong.writes(),
+            draws.random().nextInt(1, 11),
+            draws.chance(strong.hubLinkShare()) ? Basin.id(draws.hub()) : null);
     List<String> ids = Arrays.stream(transfer.entities).mapToObj(Basin::id).toList();
     var attempts = new AtomicInteger();
     return scenario
@@ -142,7 +151,7 @@ final class Operations {
             tx -> {
               attempts.incrementAndGet();
               return tx.getManyAsync(ids, false)
-                  .thenCompose(found -> commitTransfer(tx, transfer, found, hub));
+                  .thenCompose(found -> commitTransfer(tx, transfer, found));
             })
         .handle(
             (stamp, error) -> {
@@ -150,7 +159,7 @@ final class Operations {
                 transfer.book(scenario);
                 audit.sample(scenario, stamp, null, tally);
               } else if (causeOf(error) instanceof OutcomeUnknownException unknown) {
-                audit.resolveLater(unknown, () -> transfer.book(scenario));
+                audit.resolveLater(unknown, committed -> transfer.book(scenario));
               }
               if (tally.covers(due)) {
                 tally.add(Sum.STRONG_ATTEMPTS, attempts.get());
@@ -161,7 +170,7 @@ final class Operations {
   }
 
   /** The first of the entities gives {@code amount} to each other one that is written. */
-  private record Transfer(int[] entities, int writes, long amount) {
+  private record Transfer(int[] entities, int writes, long amount, @Nullable String hub) {
     long change(int index) {
       return index == 0 ? -amount * (writes - 1) : amount;
     }
@@ -170,18 +179,19 @@ final class Operations {
       for (int i = 0; i < writes; i++) {
         scenario.move(entities[i], change(i));
       }
+      scenario.acknowledged().add(Acknowledged.Kind.ADDED_LINKS, hub == null ? 0 : 1);
     }
   }
 
   private CompletableFuture<Long> commitTransfer(
-      Transaction tx, Transfer transfer, List<Optional<Entity>> found, @Nullable String hub) {
+      Transaction tx, Transfer transfer, List<Optional<Entity>> found) {
     List<Entity> entities = found.stream().map(this::checked).toList();
     for (int i = 0; i < transfer.writes; i++) {
       long amount = Basin.amountOf(entities.get(i)) + transfer.change(i);
       tx.set(entities.get(i).id(), Map.of(Basin.AMOUNT, amount));
     }
-    if (hub != null) {
-      tx.link(entities.getFirst().id(), HUB_LINK, hub);
+    if (transfer.hub != null) {
+      tx.link(entities.getFirst().id(), HUB_LINK, transfer.hub);
     }
     return tx.commitAsync();
   }

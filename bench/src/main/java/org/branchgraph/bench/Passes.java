@@ -1,16 +1,18 @@
 package org.branchgraph.bench;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.client.Database;
 
-/** Keeps a collection pass running, one after the other, until it is closed. */
+/** Runs one collection pass after the other, until it is closed. */
 public final class Passes implements AutoCloseable {
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
 
@@ -20,10 +22,17 @@ public final class Passes implements AutoCloseable {
   private final Database database;
   private final List<Finished> finished = new CopyOnWriteArrayList<>();
   private final CompletableFuture<?> loop;
-  private volatile boolean closed;
+  private final Duration period;
+  private final CountDownLatch closed = new CountDownLatch(1);
 
   public Passes(Database database) {
+    this(database, Duration.ZERO);
+  }
+
+  /** Starts no two passes within the period. */
+  Passes(Database database, Duration period) {
     this.database = database;
+    this.period = period;
     this.loop = CompletableFuture.runAsync(this::repeat, Thread::startVirtualThread);
   }
 
@@ -46,18 +55,20 @@ public final class Passes implements AutoCloseable {
   /** Waits for the pass that is running. */
   @Override
   public void close() {
-    closed = true;
+    closed.countDown();
     loop.join();
   }
 
   private void repeat() {
-    while (!closed) {
+    Duration pause;
+    do {
+      long began = System.nanoTime();
       Pass pass = runOne(database);
+      pause = AFTER_FAILURE;
       if (pass.getProblem().isEmpty()) {
         finished.add(new Finished(pass, System.nanoTime()));
-      } else {
-        Tasks.sleep(AFTER_FAILURE);
+        pause = period.minusNanos(System.nanoTime() - began);
       }
-    }
+    } while (!Uninterruptibles.awaitUninterruptibly(closed, pause));
   }
 }

@@ -1,29 +1,38 @@
 package org.branchgraph.bench;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ThreadLocalRandom;
 import org.branchgraph.client.Branch;
-import org.jspecify.annotations.Nullable;
 
 /** A branch under load, and what this process has done to it. May be shared between threads. */
 final class Scenario {
-  record AddedLink(String source, String target, String key) {}
-
-  private final Branch branch;
+  private final List<Branch> handles;
+  private final Acknowledged acknowledged = new Acknowledged();
+  private final AddedLinks addedLinks = new AddedLinks();
   private final Map<Integer, Long> moved = new ConcurrentHashMap<>();
   private final Set<Long> removedLinks = ConcurrentHashMap.newKeySet();
-  private final AtomicReference<@Nullable AddedLink> spareLink = new AtomicReference<>();
+
   private long lastCommitAt = Long.MIN_VALUE;
   private long firstRefusedDue = Long.MAX_VALUE;
 
-  Scenario(Branch branch) {
-    this.branch = branch;
+  /** With a handle for each client that works on the branch. */
+  Scenario(List<Branch> handles) {
+    this.handles = handles;
   }
 
   Branch branch() {
-    return branch;
+    return handles.get(ThreadLocalRandom.current().nextInt(handles.size()));
+  }
+
+  Acknowledged acknowledged() {
+    return acknowledged;
+  }
+
+  AddedLinks addedLinks() {
+    return addedLinks;
   }
 
   void move(int entity, long amount) {
@@ -38,14 +47,6 @@ final class Scenario {
   /** Whether the basin's link is still there; if so, the caller is the one to remove it. */
   boolean claimLink(int entity, int key) {
     return removedLinks.add((long) entity << Integer.SIZE | key);
-  }
-
-  void offerSpareLink(AddedLink link) {
-    spareLink.set(link);
-  }
-
-  @Nullable AddedLink takeSpareLink() {
-    return spareLink.getAndSet(null);
   }
 
   synchronized void refused(long due) {

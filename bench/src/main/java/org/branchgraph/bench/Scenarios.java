@@ -23,6 +23,7 @@ record Scenarios(List<Scenario> all, Branch base, String prefix, double forkSeco
   /** Forks from where {@code base} was forked, so that every generation starts alike. */
   static Scenarios fork(
       Database database,
+      List<Database> clients,
       Team team,
       Workload.Branches shape,
       Scenario main,
@@ -38,7 +39,8 @@ record Scenarios(List<Scenario> all, Branch base, String prefix, double forkSeco
     Patience.get(database::branches).forEach(branch -> byName.put(branch.name(), branch));
     List<Scenario> all = new ArrayList<>(List.of(main));
     for (int i = 0; i < shape.count(); i++) {
-      all.add(new Scenario(byName.computeIfAbsent(prefix + i, database::branch)));
+      Branch fork = byName.computeIfAbsent(prefix + i, database::branch);
+      all.add(new Scenario(List.of(clients.get(i % clients.size()).branch(fork.info()))));
     }
     return new Scenarios(List.copyOf(all), base, prefix, seconds);
   }

@@ -183,7 +183,7 @@ final class Traffic {
 
   private void forkEditAndDelete(String name, Draws draws, long due, Tally tally) {
     try {
-      var fork = new Scenario(scenarios.main().branch().fork(name));
+      var fork = new Scenario(List.of(scenarios.main().branch().fork(name)));
       tally.answered(Kind.FORK, due, System.nanoTime());
       var edits = new WeakEdits(workload, basin, team, draws);
       Patience.commit(fork.branch(), tx -> edits.addTo(tx, fork));

@@ -1,9 +1,12 @@
 package org.branchgraph.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A workload file. Every instance is valid; docs/benchmark.md explains the fields. */
@@ -18,14 +21,19 @@ public record Workload(
     Strong strong,
     @Omissible @Nullable Double commitsPerSecond,
     @Omissible @Nullable Integer clients,
+    @Omissible @Nullable Integer separateClients,
     @Omissible @Nullable Double killNodeAtSecond,
     @Omissible double rampSeconds,
     double warmupSeconds,
     double seconds,
     boolean gc,
+    @Omissible @Nullable Double gcEverySeconds,
     boolean sync) {
   private static final int CONTENT_MEAN_MAX = 4_000_000;
   private static final double ANY = 1e9;
+  private static final double GC_EVERY_SECONDS = 15;
+  private static final double RATE_ASSUMED = 100_000;
+  private static final double FOLLOWED_EDITS_MAX = 10e6;
 
   /** Marks a field that a file may leave out. */
   @Retention(RetentionPolicy.RUNTIME)
@@ -46,12 +54,30 @@ public record Workload(
       within("clients", clients, 1, 10_000);
       require(commitsPerSecond == null, "set clients or commits_per_second, not both");
     }
+    if (separateClients != null) {
+      within("separate_clients", separateClients, 1, 10_000);
+    }
+    if (gcEverySeconds != null) {
+      within("gc_every_seconds", gcEverySeconds, 0, ANY);
+    }
     if (killNodeAtSecond != null) {
       within("kill_node_at_second", killNodeAtSecond, 0, seconds);
     }
     require(
         graph.hubs > 0 || strong.hubLinkShare == 0,
         "strong.hub_link_share must be 0 when graph.hubs is 0");
+  }
+
+  /** From the start of one pass to that of the next. A short run still sees some end. */
+  Duration gcPeriod() {
+    double every = requireNonNullElse(gcEverySeconds, Math.min(GC_EVERY_SECONDS, seconds / 3));
+    return Duration.ofMillis((long) (1000 * every));
+  }
+
+  /** The props of one entity in so many are followed, which bounds the generator's memory. */
+  int followedOneIn() {
+    double commits = requireNonNullElse(commitsPerSecond, RATE_ASSUMED) * (warmupSeconds + seconds);
+    return (int) Math.ceil(commits * weakEdit.editsPerCommit / FOLLOWED_EDITS_MAX);
   }
 
   public record Graph(
@@ -111,8 +137,12 @@ public record Workload(
       double createEntity,
       double replaceContent,
       int editsPerCommit,
-      int newContentBytes) {
+      int newContentBytes,
+      @Omissible @Nullable Integer addedLinksMax) {
     public WeakEdit {
+      if (addedLinksMax != null) {
+        within("weak_edit.added_links_max", addedLinksMax, 1, ANY);
+      }
       weights("weak_edit", setProps, addLink, removeLink, createEntity, replaceContent);
       within("weak_edit.edits_per_commit", editsPerCommit, 1, 50_000);
       within("weak_edit.new_content_bytes", newContentBytes, 0, CONTENT_MEAN_MAX);

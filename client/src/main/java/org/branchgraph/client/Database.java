@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -50,8 +50,8 @@ public final class Database implements AutoCloseable {
 
   private final Config config;
   private final long timeoutNanos;
-  private final List<Loop> loops;
-  private final AtomicInteger connections = new AtomicInteger();
+  private final List<Loop> loops = new CopyOnWriteArrayList<>();
+  private int connections;
   private final List<Nodes> pools;
   private final Map<BranchKey, Route> routes = new ConcurrentHashMap<>();
   private final LinkCache links = new LinkCache();
@@ -61,17 +61,19 @@ public final class Database implements AutoCloseable {
   private Database(Config config) {
     this.config = config;
     this.timeoutNanos = config.timeout().toNanos();
-    // Each further thread makes all of them wake more often for less work.
-    int cores = Runtime.getRuntime().availableProcessors();
-    int threads = Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
-    var factory = new DefaultThreadFactory(Nodes.THREADS, true);
-    this.loops = Stream.generate(() -> new Loop(factory, cores)).limit(threads).toList();
+
     this.pools =
         Stream.generate(() -> new Nodes(config, this::nextLoop)).limit(config.streams()).toList();
   }
 
-  private Loop nextLoop() {
-    return loops.get(connections.getAndIncrement() % loops.size());
+  /** Each further thread makes all of them wake more often for less work. */
+  private synchronized Loop nextLoop() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    int index = connections++ % Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
+    if (index == loops.size()) {
+      loops.add(new Loop(new DefaultThreadFactory(Nodes.THREADS, true), cores));
+    }
+    return loops.get(index);
   }
 
   /** Connects with the {@code client.json} that {@code $BRANCHGRAPH_CONFIG} names. */

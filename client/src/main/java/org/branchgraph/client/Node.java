@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
 import static org.branchgraph.api.CallHeaders.LANE;
 
+import com.google.common.base.Suppliers;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -27,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one node, and what the client knows of the node's health. */
@@ -40,7 +42,10 @@ final class Node {
   private final String address;
   private final int lane;
   private final Config config;
-  private final Loop loop;
+
+  /** Taken at the first connection: most clients never use most nodes. */
+  private final Supplier<Loop> loop;
+
   private final AtomicInteger watchers = new AtomicInteger();
 
   private volatile @Nullable Session session;
@@ -50,12 +55,12 @@ final class Node {
   private volatile long committedAt = System.nanoTime() - SHUN_TIME;
   private @Nullable ManagedChannel channel;
 
-  Node(Nodes nodes, String address, int lane, Config config, Loop loop) {
+  Node(Nodes nodes, String address, int lane, Config config, Supplier<Loop> loops) {
     this.lane = lane;
     this.nodes = nodes;
     this.address = address;
     this.config = config;
-    this.loop = loop;
+    this.loop = Suppliers.memoize(loops::get);
   }
 
   String address() {
@@ -78,7 +83,7 @@ final class Node {
       channel().resetConnectBackoff();
     }
     openedAt = System.nanoTime();
-    Session opened = new Session(this, loop);
+    Session opened = new Session(this, loop.get());
     session = opened;
     return opened;
   }
@@ -236,7 +241,7 @@ final class Node {
     if (channel == null) {
       channel =
           NettyChannelBuilder.forTarget("dns:///" + address, credentials())
-              .eventLoopGroup(loop.thread())
+              .eventLoopGroup(loop.get().thread())
               .channelType(NioSocketChannel.class)
               .directExecutor()
               .disableRetry()

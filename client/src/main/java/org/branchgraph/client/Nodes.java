@@ -83,8 +83,7 @@ final class Nodes {
     if (known != null || closed || !byAddress.containsKey(address)) {
       return closed ? null : known;
     }
-    return onLanes.computeIfAbsent(
-        place, unused -> new Node(this, address, lane, config, loops.get()));
+    return onLanes.computeIfAbsent(place, unused -> new Node(this, address, lane, config, loops));
   }
 
   /** The named nodes that it may use, and a few others, which may reach what those hold. */
@@ -141,7 +140,7 @@ final class Nodes {
   }
 
   private Node add(String address) {
-    var node = new Node(this, address, 0, config, loops.get());
+    var node = new Node(this, address, 0, config, loops);
     all.add(node);
     return node;
   }
