@@ -14,7 +14,7 @@ from branchgraph._errors import (
 )
 from branchgraph._nodes import Attempts, Node, Nodes
 from branchgraph._session import Session
-from branchgraph.v1.transactions_pb2 import Begin, Committed, Edit, Reply, Request, Resolve
+from branchgraph.v1.transactions_pb2 import Begin, Commit, Committed, Edit, Reply, Request, Resolve
 
 _PIECE_BYTES = 2 << 20
 _SMALL_EDITS = 1000
@@ -86,9 +86,10 @@ class Conversation:
         if reader and not self._begin.strong and self._failure is None:
             self.leave()  # A weak reader has nothing to validate.
             return self.snapshot
-        operation = Request()
-        operation.commit.SetInParent()
-        stamp = self.exchange(edits, operation).committed.stamp
+        committed = self.exchange(edits, Request(commit=Commit(resumable=True))).committed
+        while committed.unfinished:  # The node is still at work on a large delete.
+            committed = self.exchange([], Request(commit=Commit(resumable=True))).committed
+        stamp = committed.stamp
         if self._anchor is not None:
             self._route.committed(stamp)
         return stamp
@@ -158,6 +159,8 @@ class Conversation:
         except Error:
             pass
         else:
+            if reply.committed.unfinished:
+                self._session, self._sent = session, None
             if not reply.HasField("problem"):
                 return reply
             problem = from_problem(reply.problem)

@@ -53,18 +53,20 @@ class EntityChange(_message.Message):
     def __init__(self, id: _Optional[str] = ..., before: _Optional[_Union[EntityState, _Mapping]] = ..., after: _Optional[_Union[EntityState, _Mapping]] = ...) -> None: ...
 
 class EntityState(_message.Message):
-    __slots__ = ["content_hash", "content_size", "kept", "props", "type"]
+    __slots__ = ["content_hash", "content_size", "kept", "props", "summarized", "type"]
     CONTENT_HASH_FIELD_NUMBER: _ClassVar[int]
     CONTENT_SIZE_FIELD_NUMBER: _ClassVar[int]
     KEPT_FIELD_NUMBER: _ClassVar[int]
     PROPS_FIELD_NUMBER: _ClassVar[int]
+    SUMMARIZED_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     content_hash: bytes
     content_size: int
     kept: bool
     props: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Prop]
+    summarized: bool
     type: str
-    def __init__(self, type: _Optional[str] = ..., props: _Optional[_Iterable[_Union[_graph_pb2.Prop, _Mapping]]] = ..., content_size: _Optional[int] = ..., content_hash: _Optional[bytes] = ..., kept: bool = ...) -> None: ...
+    def __init__(self, type: _Optional[str] = ..., props: _Optional[_Iterable[_Union[_graph_pb2.Prop, _Mapping]]] = ..., content_size: _Optional[int] = ..., content_hash: _Optional[bytes] = ..., kept: bool = ..., summarized: bool = ...) -> None: ...
 
 class HistoryRequest(_message.Message):
     __slots__ = ["before", "branch", "id", "limit"]

@@ -31,10 +31,12 @@ class Begin(_message.Message):
     def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ...) -> None: ...
 
 class Commit(_message.Message):
-    __slots__ = ["id"]
+    __slots__ = ["id", "resumable"]
     ID_FIELD_NUMBER: _ClassVar[int]
+    RESUMABLE_FIELD_NUMBER: _ClassVar[int]
     id: CommitId
-    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ...) -> None: ...
+    resumable: bool
+    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ..., resumable: bool = ...) -> None: ...
 
 class CommitId(_message.Message):
     __slots__ = ["client", "sent", "sequence"]
@@ -47,10 +49,12 @@ class CommitId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., sequence: _Optional[int] = ..., sent: _Optional[int] = ...) -> None: ...
 
 class Committed(_message.Message):
-    __slots__ = ["stamp"]
+    __slots__ = ["stamp", "unfinished"]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_FIELD_NUMBER: _ClassVar[int]
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ...) -> None: ...
+    unfinished: bool
+    def __init__(self, stamp: _Optional[int] = ..., unfinished: bool = ...) -> None: ...
 
 class Edit(_message.Message):
     __slots__ = ["add", "create", "delete", "keep", "link", "put", "release", "set", "set_content", "unlink"]

@@ -82,8 +82,18 @@ final class Conversation {
       return CompletableFuture.completedFuture(snapshot);
     }
     var operation = Request.newBuilder();
-    operation.getCommitBuilder();
-    return exchange(edits, operation).thenApply(Answer::stamp);
+    operation.getCommitBuilder().setResumable(true);
+    return exchange(edits, operation)
+        .thenCompose(
+            answer ->
+                isUnfinished(answer)
+                    ? commit(List.of())
+                    : CompletableFuture.completedFuture(answer.stamp()));
+  }
+
+  /** The node is still at work on a large delete. */
+  private static boolean isUnfinished(Answer answer) {
+    return answer.committed != null && answer.committed.getUnfinished();
   }
 
   /** Notes that the node has ended the transaction. */
@@ -201,7 +211,7 @@ final class Conversation {
 
     private void succeed(Answer answer) {
       observed = true;
-      if (answer.committed != null) {
+      if (answer.committed != null && !isUnfinished(answer)) {
         ended();
         if (anchor != null) {
           route.committed(answer.stamp());

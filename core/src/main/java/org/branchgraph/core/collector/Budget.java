@@ -9,11 +9,9 @@ import org.branchgraph.core.cluster.Roster;
  * How much of a node's memory collection may use.
  *
  * @param markBytes for its share of a mark
- * @param sweepRecords the most that a sweep holds, and so the largest cycle that it can remove
+ * @param sweepBytes for the sweeps
  */
-record Budget(long markBytes, long sweepRecords) {
-  /** A record is held as a link of the survey, as a write, and in the entries that carry it. */
-  private static final int SWEEP_BYTES_PER_RECORD = 600;
+record Budget(long markBytes, long sweepBytes) {
 
   static Budget of(CatalogView catalog) {
     if (catalog.version() == 0) {
@@ -21,6 +19,6 @@ record Budget(long markBytes, long sweepRecords) {
     }
     long ruled = Roster.rules(catalog).getCollectorBytes();
     long bytes = ruled > 0 ? ruled : Runtime.getRuntime().maxMemory() / 3;
-    return new Budget(bytes, bytes / SWEEP_BYTES_PER_RECORD);
+    return new Budget(bytes, bytes);
   }
 }

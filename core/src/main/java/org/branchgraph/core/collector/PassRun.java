@@ -121,7 +121,7 @@ final class PassRun {
     if (isDryRun()) {
       dryRun(old, catalog);
     } else {
-      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepRecords(), Gate.oneAtATime(), pass);
+      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepBytes(), Gate.oneAtATime(), pass);
       markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, advice, terms));
     }
   }

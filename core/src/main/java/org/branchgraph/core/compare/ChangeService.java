@@ -82,6 +82,11 @@ public final class ChangeService {
     ReadRequest read = request.getRead();
     Span span = read.getSpans(0);
     replica.awaitReadable(read.getLayer(), span, settled(read), true);
+    if (replica.isDraining(read.getLayer(), read.getSince())) {
+      // An index of what the store has now would lack changes.
+      lane.sleep(BUILD_WAIT_MILLIS);
+      return Page.newBuilder().setResume(span.getFrom()).build();
+    }
     Span held = Spans.before(span, read.getLayer(), replica.shard().getTo());
     if (store.approximateBytes(Spans.stored(read.getLayer(), heldPart(replica, read.getLayer())))
         <= SMALL_LAYER_BYTES) {

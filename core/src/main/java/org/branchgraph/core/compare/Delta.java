@@ -162,13 +162,15 @@ public final class Delta {
             .map(Version::getKey)
             .filter(key -> wanted.test(Keys.part(key)))
             .toList();
-    return new ChangePage(compare(keys, align(keys, from), align(keys, to), deadline), resume);
+    return compare(keys, align(keys, from), align(keys, to), resume, deadline);
   }
 
-  private List<Change> compare(
+  /** Ends early if the values that it looks up are large. */
+  private ChangePage compare(
       List<ByteString> keys,
       List<@Nullable Version> from,
       List<@Nullable Version> to,
+      ByteString resume,
       Deadline deadline) {
     List<ByteString> oneSided = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
@@ -176,17 +178,22 @@ public final class Delta {
         oneSided.add(keys.get(i));
       }
     }
-    Iterator<@Nullable ByteString> inherited =
-        lookups.values(shared, oneSided, deadline).iterator();
+    Iterator<@Nullable ByteString> inherited = lookups.values(shared, oneSided, deadline);
     List<Change> changes = new ArrayList<>(keys.size());
+    long bytes = 0;
     for (int i = 0; i < keys.size(); i++) {
+      if (bytes >= PAGE_BYTES) {
+        return new ChangePage(changes, keys.get(i));
+      }
       ByteString before = from.get(i) == null ? inherited.next() : Change.valueOf(from.get(i));
       ByteString after = to.get(i) == null ? inherited.next() : Change.valueOf(to.get(i));
+      Change change = new Change(keys.get(i), before, after);
+      bytes += change.bytes();
       if (!Objects.equals(before, after)) {
-        changes.add(new Change(keys.get(i), before, after));
+        changes.add(change);
       }
     }
-    return changes;
+    return new ChangePage(changes, resume);
   }
 
   /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */

@@ -2,21 +2,23 @@ package org.branchgraph.core.compare;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Difference {
   /** The links are given by their outgoing records. An empty resume is the end. */
   public record Slice(List<EntityChange> entities, List<Change> links, ByteString resume) {}
+
+  private static final int SLICE_BYTES = 8 << 20;
 
   private final Gateway gateway;
   private final View from;
@@ -63,7 +67,7 @@ public final class Difference {
       bodies.put(id, List.of());
       resume = Entities.body(id).getTo();
     }
-    return new Slice(entities(bodies, deadline), links, resume);
+    return slice(bodies, links, resume, deadline);
   }
 
   public static LinkChange link(Change change) {
@@ -77,7 +81,9 @@ public final class Difference {
     return link.build();
   }
 
-  private List<EntityChange> entities(Map<String, List<Change>> bodies, Deadline deadline) {
+  /** Ends early if the entities are large: a small change brings all of its entity with it. */
+  private Slice slice(
+      Map<String, List<Change>> bodies, List<Change> links, ByteString resume, Deadline deadline) {
     List<Span> unknown = new ArrayList<>();
     bodies.forEach(
         (id, changes) -> {
@@ -86,22 +92,35 @@ public final class Difference {
           }
         });
     Lookups lookups = new Lookups(gateway);
-    Iterator<List<Version>> before = lookups.records(from, unknown, false, deadline).iterator();
-    Iterator<List<Version>> after = lookups.records(to, unknown, false, deadline).iterator();
+    SpanReader before = lookups.reader(from, unknown, deadline);
+    SpanReader after = lookups.reader(to, unknown, deadline);
     List<EntityChange> entities = new ArrayList<>(bodies.size());
-    bodies.forEach(
-        (id, changes) -> {
-          boolean whole = isWhole(changes);
-          EntityChange change =
-              Entities.change(
-                  id,
-                  Entities.state(whole ? side(changes, Change::before) : before.next()),
-                  Entities.state(whole ? side(changes, Change::after) : after.next()));
-          if (change != null) {
-            entities.add(change);
-          }
-        });
-    return entities;
+    long bytes = 0;
+    for (Map.Entry<String, List<Change>> body : bodies.entrySet()) {
+      if (bytes >= SLICE_BYTES) {
+        ByteString end = Keys.header(body.getKey());
+        return new Slice(
+            entities,
+            links.stream().filter(link -> Spans.ORDER.compare(link.key(), end) < 0).toList(),
+            end);
+      }
+      List<Change> changes = body.getValue();
+      boolean whole = isWhole(changes);
+      EntityState was =
+          whole ? Entities.state(side(changes, Change::before)) : Entities.state(before);
+      EntityState is = whole ? Entities.state(side(changes, Change::after)) : Entities.state(after);
+      bytes += weight(was) + weight(is);
+      EntityChange change = Entities.change(body.getKey(), was, is);
+      if (change != null) {
+        entities.add(change);
+      }
+    }
+    return new Slice(entities, links, resume);
+  }
+
+  /** A summary is small, but took long to read. */
+  private static int weight(@Nullable EntityState state) {
+    return state == null ? 0 : state.getSummarized() ? SLICE_BYTES : state.getSerializedSize();
   }
 
   /** An entity that is missing on one side has all its records among the changes. */

@@ -3,17 +3,14 @@ package org.branchgraph.core.compare;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.branchgraph.api.Entity;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
-import org.branchgraph.core.graph.ContentRef;
-import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
 
 /** Entities as users see them, whatever mix of creation image and overrides they are stored as. */
@@ -27,19 +24,15 @@ public final class Entities {
 
   /** Folds the live records of a body, in key order; null if the entity does not exist. */
   public static @Nullable EntityState state(List<Version> body) {
-    Entity entity = Records.entity(body);
-    if (entity == null) {
-      return null;
-    }
-    EntityState.Builder state =
-        EntityState.newBuilder()
-            .setType(entity.getType())
-            .addAllProps(entity.getPropsList())
-            .setKept(entity.getKept());
-    if (Keys.part(body.getLast().getKey()) == Part.CONTENT) {
-      ContentRef content = Protos.parse(ContentRef.parser(), body.getLast().getValue());
-      state.setContentSize(content.getSize()).setContentHash(content.getHash());
-    }
+    StateBuilder state = new StateBuilder();
+    body.forEach(state::add);
+    return state.build();
+  }
+
+  /** As the other, for the reader's next body, which need not fit in memory. */
+  public static @Nullable EntityState state(SpanReader bodies) {
+    StateBuilder state = new StateBuilder();
+    bodies.next((span, page) -> Pages.versions(page).forEach(state::add));
     return state.build();
   }
 

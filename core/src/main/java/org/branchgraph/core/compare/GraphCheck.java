@@ -3,6 +3,7 @@ package org.branchgraph.core.compare;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.branchgraph.api.CheckPage;
@@ -10,12 +11,14 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Range;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -73,16 +76,16 @@ final class GraphCheck {
         }
       }
     }
-    List<@Nullable ByteString> found =
+    Iterator<@Nullable ByteString> values =
         new Lookups(gateway).values(to, Lists.transform(demands, Demand::key), deadline);
-    for (int i = 0; i < demands.size(); i++) {
-      Demand demand = demands.get(i);
+    for (Demand demand : demands) {
+      ByteString found = values.next();
       ByteString key = demand.cause().key();
       if (ANY.equals(demand.value())) {
-        if (found.get(i) == null) {
+        if (found == null) {
           reportOrphan(key);
         }
-      } else if (!Objects.equals(demand.value(), found.get(i))) {
+      } else if (!Objects.equals(demand.value(), found)) {
         report("the " + describe(key) + " is not recorded alike at both its ends");
       }
     }
@@ -96,12 +99,15 @@ final class GraphCheck {
         remains.add(Spans.entity(Keys.entity(change.key()), Part.PROP, Part.IN));
       }
     }
-    for (List<Version> records : new Lookups(gateway).records(to, remains, false, deadline)) {
-      records.stream()
-          .map(Version::getKey)
-          .filter(key -> Keys.part(key).isData())
-          .findFirst()
-          .ifPresent(this::reportOrphan);
+    for (SpanReader reader = new Lookups(gateway).reader(to, remains, deadline);
+        reader.hasNext(); ) {
+      reader.next(
+          (span, page) ->
+              Pages.versions(page).stream()
+                  .map(Version::getKey)
+                  .filter(key -> Keys.part(key).isData())
+                  .findFirst()
+                  .ifPresent(this::reportOrphan));
     }
   }
 

@@ -39,17 +39,23 @@ final class History {
   Revisions of(View view, Deadline deadline) {
     List<Revision> newestFirst = new ArrayList<>();
     long before = request.getBefore() == 0 ? Long.MAX_VALUE : request.getBefore();
-    while (before > 1 && newestFirst.size() <= limit) {
+    boolean cut = false;
+    while (before > 1 && newestFirst.size() <= limit && !cut) {
       if (deadline.passed()) {
         throw UNAVAILABLE.because("timed out reading the history; ask for fewer revisions");
       }
       Replay replay = new Replay(gateway, request.getId(), before, limit + SPARE_VERSIONS);
       newestFirst.addAll(replay.run(view, deadline));
       before = replay.reached();
+      cut =
+          replay.isCut()
+              || (before > 1
+                  && newestFirst.stream().mapToLong(Revision::getSerializedSize).sum()
+                      > Replay.REVISIONS_BYTES);
     }
     return Revisions.newBuilder()
         .addAllRevisions(Iterables.limit(newestFirst, limit))
-        .setMore(newestFirst.size() > limit)
+        .setMore(cut || newestFirst.size() > limit)
         .build();
   }
 }

@@ -42,9 +42,9 @@ final class JointKeys {
   }
 
   /** Of the distinct keys' values, those that one caller wanted, in its order. */
-  List<@Nullable ByteString> pick(List<ByteString> keys, List<@Nullable ByteString> values) {
+  <T> List<@Nullable T> pick(List<ByteString> keys, List<@Nullable T> values) {
     int start = Invariants.present(starts.get(keys), "keys that were asked for");
-    List<@Nullable ByteString> picked = new ArrayList<>(keys.size());
+    List<@Nullable T> picked = new ArrayList<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       picked.add(values.get(places[start + i]));
     }

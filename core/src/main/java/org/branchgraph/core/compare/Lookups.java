@@ -5,8 +5,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,6 +24,7 @@ import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +36,11 @@ public final class Lookups {
   private static final int REQUESTS_AT_ONCE = 3;
 
   private static final int TURNS_AT_ONCE = 8;
+  private static final int AHEAD_BYTES = 16 << 20;
 
   private record Wanted(List<ByteString> keys, Deadline deadline) {}
 
-  private record Found(JointKeys keys, List<@Nullable ByteString> values) {}
+  private record Found(JointKeys keys, List<@Nullable Page> pages) {}
 
   private final Gateway gateway;
   private final Gate turns = new Gate(TURNS_AT_ONCE, Integer.MAX_VALUE);
@@ -47,20 +51,73 @@ public final class Lookups {
   }
 
   /**
-   * The value of each key; null where it is absent. Fibers that ask of one view at the same time
-   * are served together: many forks want the same keys of their parent, or neighbouring ones, and a
-   * seek costs as much as dozens of steps.
+   * The value of each key; null where it is absent. Large ones are read as they are taken. Fibers
+   * that ask of one view at the same time are served together: many forks want the same keys of
+   * their parent, or neighbouring ones, and a seek costs as much as dozens of steps.
    */
-  public List<@Nullable ByteString> values(View view, List<ByteString> keys, Deadline deadline) {
+  public Iterator<@Nullable ByteString> values(
+      View view, List<ByteString> keys, Deadline deadline) {
     if (view.layers().isEmpty() || keys.isEmpty()) {
-      return Collections.nCopies(keys.size(), null);
+      return Collections.<@Nullable ByteString>nCopies(keys.size(), null).iterator();
     }
     Found found =
         joint
             .computeIfAbsent(view, unused -> new Batcher<>(gateway.lane(), all -> find(view, all)))
             .submit(new Wanted(keys, deadline))
             .await();
-    return found.keys().pick(keys, found.values());
+    SpanReader reader =
+        new SpanReader(
+            Lists.transform(keys, Spans::of),
+            source(view, deadline),
+            found.keys().pick(keys, found.pages()));
+    return new Iterator<@Nullable ByteString>() {
+      @Override
+      public boolean hasNext() {
+        return reader.hasNext();
+      }
+
+      @Override
+      public @Nullable ByteString next() {
+        List<Version> record = new ArrayList<>(1);
+        reader.next((span, page) -> record.addAll(Pages.versions(page)));
+        return record.isEmpty() ? null : record.getFirst().getValue();
+      }
+    };
+  }
+
+  /** The live records of spans that may be large: only the first are read ahead. */
+  public SpanReader reader(View view, List<Span> spans, Deadline deadline) {
+    return new SpanReader(spans, source(view, deadline), firstPages(view, spans, deadline));
+  }
+
+  private Function<List<Span>, List<Page>> source(View view, Deadline deadline) {
+    return spans ->
+        view.layers().isEmpty()
+            ? Collections.nCopies(spans.size(), Pages.EMPTY)
+            : gateway.reader().read(view, spans, 0, false, deadline);
+  }
+
+  /** Null for the spans that there was no room for. */
+  private List<@Nullable Page> firstPages(View view, List<Span> spans, Deadline deadline) {
+    List<@Nullable Page> pages =
+        new ArrayList<@Nullable Page>(Collections.<@Nullable Page>nCopies(spans.size(), null));
+    LongAdder bytes = new LongAdder();
+    Parallel.forEach(
+        gateway.lane(),
+        Lists.partition(IntStream.range(0, spans.size()).boxed().toList(), SPANS_PER_REQUEST),
+        REQUESTS_AT_ONCE,
+        some -> {
+          if (bytes.sum() < AHEAD_BYTES) {
+            int index = some.getFirst();
+            for (Page page :
+                source(view, deadline)
+                    .apply(List.copyOf(spans.subList(index, index + some.size())))) {
+              pages.set(index++, page);
+              bytes.add(page.getRecords().size());
+            }
+          }
+        });
+    return pages;
   }
 
   /**
@@ -75,11 +132,7 @@ public final class Lookups {
     JointKeys keys =
         gateway.lane().offload(() -> new JointKeys(Lists.transform(all, Wanted::keys))).await();
     List<Span> spans = Lists.transform(keys.distinct(), Spans::of);
-    List<@Nullable ByteString> values = new ArrayList<>(spans.size());
-    for (List<Version> found : records(view, spans, false, all.getLast().deadline())) {
-      values.add(found.isEmpty() ? null : found.getFirst().getValue());
-    }
-    return new Found(keys, values);
+    return new Found(keys, firstPages(view, spans, all.getLast().deadline()));
   }
 
   /** The live records of each span. */

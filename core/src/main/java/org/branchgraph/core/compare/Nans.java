@@ -41,7 +41,7 @@ public final class Nans {
         props, prop -> prop.toBuilder().setValue(canonical(prop.getValue())).build());
   }
 
-  private static Value canonical(Value value) {
+  static Value canonical(Value value) {
     if (!value.hasList()) {
       return isIn(value) ? CANONICAL : value;
     }

@@ -6,22 +6,23 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import org.branchgraph.api.Entity;
+import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Prop;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.api.TableRow;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Body;
 import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
 
 /** Reads the same entities in many branches. What they inherit is read once, through the cache. */
@@ -30,6 +31,7 @@ final class PropTable {
   private static final int ROWS_PER_PAGE = 20_000;
   private static final int PAGE_BYTES = 8 << 20;
   private static final int BRANCHES_AT_ONCE = 64;
+  private static final long READ_BYTES_MAX = 64 << 20;
 
   private final Gateway gateway;
   private final Snapshots snapshots;
@@ -68,6 +70,7 @@ final class PropTable {
 
   private List<List<TableRow>> read(
       List<NamedSnapshot> branches, TableRequest request, Deadline deadline) {
+    LongAdder bytes = new LongAdder();
     return snapshots.reading(
         Lists.transform(branches, NamedSnapshot::getSnapshot),
         deadline,
@@ -77,14 +80,18 @@ final class PropTable {
                 branches,
                 BRANCHES_AT_ONCE,
                 each ->
-                    rows(each, Snapshots.view(catalog, each.getSnapshot()), request, deadline)));
+                    rows(
+                        each,
+                        Snapshots.view(catalog, each.getSnapshot()),
+                        request,
+                        bytes,
+                        deadline)));
   }
 
   private List<TableRow> rows(
-      NamedSnapshot branch, View view, TableRequest request, Deadline deadline) {
+      NamedSnapshot branch, View view, TableRequest request, LongAdder bytes, Deadline deadline) {
     List<Span> bodies = Lists.transform(request.getIdsList(), Entities::body);
-    Iterator<List<Version>> found =
-        new Lookups(gateway).records(view, bodies, false, deadline).iterator();
+    SpanReader found = new Lookups(gateway).reader(view, bodies, deadline);
     Set<String> columns = new HashSet<>(request.getPropsList());
     List<TableRow> rows = new ArrayList<>();
     for (String id : request.getIdsList()) {
@@ -93,15 +100,28 @@ final class PropTable {
               .setBranch(branch.getName())
               .setStamp(branch.getSnapshot().getStamp())
               .setId(id);
-      Entity entity = Records.entity(found.next());
-      if (entity != null) {
-        row.setFound(true);
-        entity.getPropsList().stream()
-            .filter(prop -> columns.isEmpty() || columns.contains(prop.getName()))
-            .forEach(row::addProps);
-      }
-      rows.add(row.build());
+      List<Prop> props = new ArrayList<>();
+      Body body =
+          new Body(
+              prop -> {
+                if (columns.isEmpty() || columns.contains(prop.getName())) {
+                  props.add(prop);
+                  count(prop, bytes);
+                }
+              });
+      found.next((span, page) -> Pages.versions(page).forEach(body::add));
+      row.setFound(body.finish() != null);
+      props.sort(Comparator.comparing(Prop::getName));
+      rows.add(row.addAllProps(props).build());
     }
     return rows;
+  }
+
+  private static void count(Prop prop, LongAdder bytes) {
+    bytes.add(prop.getSerializedSize());
+    if (bytes.sum() > READ_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "the table is too large: the limit is 64 MiB for each 64 branches; name fewer ids or props");
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.branchgraph.core.compare;
 
 import static java.util.Objects.requireNonNullElse;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * itself. It reads only so many of each record, since a busy entity may have millions.
  */
 final class Replay {
+  static final int REVISIONS_BYTES = 16 << 20;
+  private static final int VERSIONS_BYTES_MAX = 96 << 20;
+
   private final Gateway gateway;
   private final String id;
   private final long before;
@@ -45,6 +49,9 @@ final class Replay {
   private final Deque<Revision> newestFirst = new ArrayDeque<>();
   private @Nullable EntityState state;
   private long reached;
+  private long versionsBytes;
+  private long revisionsBytes;
+  private boolean cut;
 
   /** One layer's versions by stamp. Below the floor, some may have been left unread. */
   private record Versions(NavigableMap<Long, List<Version>> byStamp, long floor) {}
@@ -69,6 +76,11 @@ final class Replay {
     return reached;
   }
 
+  /** Whether it has left out older revisions than those it returned, for lack of room. */
+  boolean isCut() {
+    return cut;
+  }
+
   private Versions read(Layer layer, Deadline deadline) {
     NavigableMap<Long, List<Version>> byStamp = new TreeMap<>();
     Multiset<ByteString> counts = HashMultiset.create();
@@ -77,6 +89,11 @@ final class Replay {
       ReadRequest.Builder request = layer.request(List.of(span), versionsMax, false);
       request.setStamp(Math.min(layer.stamp(), before - 1));
       Page page = Delta.history(gateway, request, deadline);
+      versionsBytes += page.getRecords().size();
+      if (versionsBytes > VERSIONS_BYTES_MAX) {
+        throw INVALID_ARGUMENT.because(
+            "the history of '%s' is too large: the limit is 96 MiB of versions".formatted(id));
+      }
       for (Version version : Pages.versions(page)) {
         byStamp.computeIfAbsent(version.getStamp(), stamp -> new ArrayList<>()).add(version);
         if (counts.add(version.getKey(), 1) + 1 == versionsMax) {
@@ -103,6 +120,8 @@ final class Replay {
       }
       if (stamp == versions.floor()) {
         newestFirst.clear();
+        revisionsBytes = 0;
+        cut = false;
         reached = next;
       }
     }
@@ -132,8 +151,10 @@ final class Replay {
               .setBranch(branch.getName())
               .setChange(change)
               .build());
-      if (newestFirst.size() > versionsMax) {
-        newestFirst.removeLast();
+      revisionsBytes += newestFirst.getFirst().getSerializedSize();
+      while (newestFirst.size() > (revisionsBytes > REVISIONS_BYTES ? 1 : versionsMax)) {
+        revisionsBytes -= newestFirst.removeLast().getSerializedSize();
+        cut = true;
       }
     }
   }

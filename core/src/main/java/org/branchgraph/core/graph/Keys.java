@@ -78,6 +78,14 @@ public final class Keys {
     return part(linkKey) == Part.OUT ? in(link) : out(link);
   }
 
+  /** The records that a delete of the key's entity removes along with this one, itself included. */
+  public static List<ByteString> goingWith(ByteString key) {
+    Part part = part(key);
+    return part == Part.OUT
+        ? List.of(key, mirrorOf(key))
+        : part.isBody() ? List.of(key) : List.of();
+  }
+
   /** A key, or with too few texts the prefix of some. */
   public static ByteString of(String id, Part part, String... texts) {
     byte[] idBytes = id.getBytes(UTF_8);

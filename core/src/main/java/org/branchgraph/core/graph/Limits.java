@@ -19,6 +19,15 @@ public final class Limits {
   public static final int NAME_BYTES_MAX = 512;
 
   public static final int CONTENT_BYTES_MAX = 16 << 20;
+
+  /** For one entity or link: the names and values as they are encoded. */
+  public static final int PROPS_BYTES_MAX = 16 << 20;
+
+  public static final int PROPS_MAX = 50_000;
+
+  /** Records of up to so many bytes are within both limits, since a prop takes 9 at least. */
+  public static final int PROPS_SAFE_BYTES = 9 * PROPS_MAX;
+
   public static final int TRANSACTION_EDITS_MAX = 100_000;
   public static final int TRANSACTION_BYTES_MAX = 64 << 20;
 
@@ -52,6 +61,19 @@ public final class Limits {
       throw INVALID_ARGUMENT.because("a transaction may hold 100,000 edits; split this one");
     } else if (encodedBytes > TRANSACTION_BYTES_MAX + (long) edits * FRAMING_BYTES_PER_EDIT) {
       throw INVALID_ARGUMENT.because("a transaction may hold 64 MiB of edits; split this one");
+    }
+  }
+
+  /** An entity that an earlier release let grow past a limit may stay there, but not grow. */
+  public static void checkGrowth(String id, PropsSize before, PropsSize after) {
+    if (after.bytes() > Math.max(before.bytes(), PROPS_BYTES_MAX)) {
+      throw INVALID_ARGUMENT.because(
+          "the props of '%s' would be too large: %d bytes, and the limit is 16 MiB; split them over entities"
+              .formatted(id, after.bytes()));
+    } else if (after.count() > Math.max(before.count(), PROPS_MAX)) {
+      throw INVALID_ARGUMENT.because(
+          "the props of '%s' would be too many: %d, and the limit is 50,000; split them over entities"
+              .formatted(id, after.count()));
     }
   }
 
@@ -103,6 +125,7 @@ public final class Limits {
 
   private static void checkProps(String id, List<Prop> props) {
     checkId(id);
+    checkGrowth(id, PropsSize.NONE, PropsSize.of(props));
     for (Prop prop : props) {
       if (prop.getName().isEmpty()) {
         throw INVALID_ARGUMENT.because("a prop of '" + id + "' has an empty name");

@@ -32,6 +32,13 @@ public final class Records {
     return Version.newBuilder().setKey(key).build();
   }
 
+  /** With a key of its own: one that was read keeps its whole page in memory. */
+  public static Version detached(Version version) {
+    return version.toBuilder()
+        .setKey(ByteString.copyFrom(version.getKey().asReadOnlyByteBuffer()))
+        .build();
+  }
+
   public static Version header(String id, String type, List<Prop> props) {
     return of(Keys.header(id), headerValue(type, props));
   }

@@ -45,7 +45,8 @@ public final class Spans {
     return upTo(span.getFrom(), Part.OUT);
   }
 
-  private static Span upTo(ByteString part, Part last) {
+  /** From the start of one part of an entity to the end of another. */
+  public static Span upTo(ByteString part, Part last) {
     byte[] to = part.toByteArray();
     to[to.length - 1] = (byte) (last.code() + 1);
     return between(part, UnsafeByteOperations.unsafeWrap(to));

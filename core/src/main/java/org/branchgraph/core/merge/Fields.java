@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -14,6 +16,8 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.PropsSize;
 import org.branchgraph.core.graph.Records;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +68,21 @@ record Fields(boolean sourceWins, Conflicts conflicts, Edits edits) {
     if (retyped) {
       edits.write(Records.header(id, type, merged));
     }
-    return retyped || merged.size() > theirs.getPropsCount();
+    boolean changed = retyped || merged.size() > theirs.getPropsCount();
+    if (changed) {
+      sides.forEach(side -> requireWhole(id, side));
+      Limits.checkGrowth(
+          id, PropsSize.of(theirs.getPropsList()), PropsSize.of(Records.tidy(merged)));
+    }
+    return changed;
+  }
+
+  static void requireWhole(String id, EntityState state) {
+    if (state.getSummarized()) {
+      throw INVALID_ARGUMENT.because(
+          "the props of '%s' are too large to merge, and the limit is 16 MiB; give it the same props on both branches first"
+              .formatted(id));
+    }
   }
 
   /** Writes whether the entity is kept, if the target takes that, and says whether it does. */

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -27,6 +26,7 @@ import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -87,15 +87,31 @@ interface Side {
 
   /** Each entity; null where it does not exist. */
   default List<@Nullable EntityState> states(List<String> ids) {
-    return Lists.transform(read(Lists.transform(ids, Entities::body)), Entities::state);
+    SpanReader bodies = bodies(ids);
+    List<@Nullable EntityState> states = new ArrayList<>(ids.size());
+    ids.forEach(id -> states.add(Entities.state(bodies)));
+    return states;
+  }
+
+  default SpanReader bodies(List<String> ids) {
+    return new SpanReader(Lists.transform(ids, Entities::body), some -> pages(some, 0, false));
   }
 
   /** Those of the entities that do not exist. */
   default List<String> missing(Collection<String> ids) {
     // In key order, a shard reads them with one cursor.
     List<ByteString> keys = ids.stream().map(Keys::header).sorted(Spans.ORDER).toList();
-    Iterator<@Nullable ByteString> headers = values(keys).iterator();
-    return keys.stream().filter(key -> headers.next() == null).map(Keys::entity).toList();
+    SpanReader headers =
+        new SpanReader(Lists.transform(keys, Spans::of), some -> pages(some, 0, false));
+    List<String> missing = new ArrayList<>();
+    for (ByteString key : keys) {
+      List<Version> header = new ArrayList<>(1);
+      headers.next((span, page) -> header.addAll(Pages.versions(page)));
+      if (header.isEmpty()) {
+        missing.add(Keys.entity(key));
+      }
+    }
+    return missing;
   }
 
   /** Hands over the records of spans of any size, some at a time. */

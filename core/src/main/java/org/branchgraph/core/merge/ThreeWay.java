@@ -3,7 +3,6 @@ package org.branchgraph.core.merge;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,11 +27,11 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.merge.Fates.Bodies;
 import org.branchgraph.core.merge.Fates.Fate;
 import org.branchgraph.core.merge.Fates.Verdict;
 import org.branchgraph.core.merge.Sides.Attached;
+import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * stays, so do those of its links whose other end does. What a collector has removed is no change.
  */
 final class ThreeWay {
+  private static final int BODIES_BYTES = 8 << 20;
+
   private final Sides sides;
   private final Conflicts conflicts;
   private final Edits edits;
@@ -81,12 +82,23 @@ final class ThreeWay {
     recovery.run();
   }
 
+  /** Some at a time, since they may be far larger in the target. */
   private void mergeEntities(List<EntityChange> changes) {
-    List<List<Version>> inTarget =
-        sides.target().read(changes.stream().map(each -> Entities.body(each.getId())).toList());
-    List<Bodies> bodies =
-        Streams.zip(changes.stream(), inTarget.stream(), ThreeWay::bodies).toList();
+    SpanReader inTarget = sides.target().bodies(Lists.transform(changes, EntityChange::getId));
+    for (int from = 0, to = 0; from < changes.size(); from = to) {
+      List<Bodies> bodies = new ArrayList<>();
+      for (long bytes = 0; to < changes.size() && bytes < BODIES_BYTES; to++) {
+        EntityState theirs = Entities.state(inTarget);
+        bytes += theirs == null ? 0 : theirs.getSerializedSize();
+        bodies.add(bodies(changes.get(to), theirs));
+      }
+      mergeEntities(changes.subList(from, to), bodies);
+    }
+  }
+
+  private void mergeEntities(List<EntityChange> changes, List<Bodies> bodies) {
     Map<String, Verdict> verdicts = fates.judge(bodies);
+    List<Span> deleted = new ArrayList<>();
     List<String> withContent = new ArrayList<>();
     List<String> overruled = new ArrayList<>();
     List<String> revived = new ArrayList<>();
@@ -108,25 +120,33 @@ final class ThreeWay {
         }
         case DELETED -> {
           edits.count(1, 0);
-          inTarget.get(i).forEach(record -> edits.write(Records.tombstone(record.getKey())));
+          deleted.add(Entities.body(id));
           if (verdict.link() != null) {
             overruled.add(id);
           }
         }
       }
     }
+    sides
+        .target()
+        .forEach(
+            deleted,
+            false,
+            records ->
+                records.forEach(
+                    record -> edits.write(Records.detached(Records.tombstone(record.getKey())))));
     edits.copy(sides.source(), Lists.transform(withContent, id -> Spans.of(Keys.content(id))));
     recovery.needIfWritten(collected, verdicts);
     removeNewLinks(overruled);
     revive(revived);
   }
 
-  private static Bodies bodies(EntityChange change, List<Version> inTarget) {
+  private static Bodies bodies(EntityChange change, @Nullable EntityState theirs) {
     return new Bodies(
         change.getId(),
         change.hasBefore() ? change.getBefore() : null,
         change.hasAfter() ? change.getAfter() : null,
-        Entities.state(inTarget));
+        theirs);
   }
 
   private void mergeBody(EntityChange change, @Nullable EntityState theirs, List<String> content) {
@@ -139,6 +159,7 @@ final class ThreeWay {
     boolean newContent =
         theirs == null ? ours.getContentSize() > 0 : fields.takesContent(change, theirs);
     if (theirs == null) {
+      Fields.requireWhole(id, ours);
       edits.write(Records.header(id, ours.getType(), ours.getPropsList()));
     }
     boolean kept =

@@ -30,7 +30,9 @@ public final class Failure extends RuntimeException {
     /** Nothing was done: too much is waiting already. */
     OVERLOADED(ErrorCode.UNAVAILABLE),
     /** Nothing was done: the network keeps this node from every replica that is fresh enough. */
-    CUT_OFF(ErrorCode.UNAVAILABLE);
+    CUT_OFF(ErrorCode.UNAVAILABLE),
+    /** Nothing was done: an entity's props must be measured before more are set. */
+    NEAR_LIMIT(ErrorCode.INTERNAL);
 
     private final ErrorCode code;
 

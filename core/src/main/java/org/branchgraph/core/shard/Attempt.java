@@ -12,6 +12,11 @@ public record Attempt(CommitId id, int number) {
   /** How long after it was sent a commit is admitted, and so how long refusals must be kept. */
   static final long ADMISSION_WINDOW = 300 * Stamps.SECOND;
 
+  /** For the journal's record of a piece of a large commit, about which no client will ask. */
+  static Attempt nobodys(long job) {
+    return new Attempt(CommitId.newBuilder().setClient(job).build(), 0);
+  }
+
   static Attempt of(CommitRequest request) {
     return new Attempt(request.getId(), request.getAttempt());
   }

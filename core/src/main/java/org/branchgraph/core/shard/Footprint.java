@@ -3,6 +3,9 @@ package org.branchgraph.core.shard;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,20 +31,29 @@ final class Footprint {
   /** Reads that pass over many entities. */
   private final List<Range> scans = new ArrayList<>(0);
 
+  private Long2LongMap propBytes = Long2LongMaps.EMPTY_MAP;
   private long first = Long.MAX_VALUE;
   private long last = Long.MIN_VALUE;
 
-  private Footprint() {}
+  private final int layer;
+
+  /** It counts as reading and writing all of the layer. */
+  private final boolean total;
+
+  private Footprint(int layer, boolean total) {
+    this.layer = layer;
+    this.total = total;
+  }
 
   static Footprint ofReads(int layer, List<Span> spans) {
-    Footprint footprint = new Footprint();
+    Footprint footprint = new Footprint(layer, false);
     spans.forEach(span -> footprint.read(layer, span));
     return footprint;
   }
 
   static Footprint of(CommitRequest request) {
     int layer = request.getLayer();
-    Footprint footprint = new Footprint();
+    Footprint footprint = new Footprint(layer, request.getStage() != 0);
     for (Check check : request.getChecksList()) {
       footprint.add(Keys.position(layer, check.getKey()), 1 << Part.HEADER.code());
     }
@@ -50,7 +62,12 @@ final class Footprint {
     }
     for (Version write : request.getWritesList()) {
       ByteString key = write.getKey();
-      footprint.add(Keys.position(layer, key), 1 << WRITE_SHIFT << Keys.part(key).code());
+      long position = Keys.position(layer, key);
+      Part part = Keys.part(key);
+      footprint.add(position, 1 << WRITE_SHIFT << part.code());
+      if (part == Part.PROP) {
+        footprint.addPropBytes(position, write.getSerializedSize());
+      }
     }
     return footprint;
   }
@@ -59,12 +76,24 @@ final class Footprint {
     return parts.keySet();
   }
 
+  boolean isTotal() {
+    return total;
+  }
+
+  boolean sharesLayerWith(Footprint other) {
+    return layer == other.layer;
+  }
+
   boolean hasScans() {
     return !scans.isEmpty();
   }
 
   boolean liesWithin(long from, long to) {
     return first >= from && last < to;
+  }
+
+  long propBytesAt(long position) {
+    return propBytes.get(position);
   }
 
   boolean writesAt(long position) {
@@ -107,6 +136,13 @@ final class Footprint {
   private void add(long position, int bits) {
     parts.put(position, parts.get(position) | bits);
     extend(position, position);
+  }
+
+  private void addPropBytes(long position, long bytes) {
+    if (propBytes.isEmpty()) {
+      propBytes = new Long2LongOpenHashMap(2);
+    }
+    propBytes.put(position, propBytes.get(position) + bytes);
   }
 
   private void extend(long from, long to) {

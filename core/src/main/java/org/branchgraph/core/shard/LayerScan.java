@@ -41,6 +41,7 @@ final class LayerScan {
   private final Replica replica;
   private final ReadRequest request;
   private final long stamp;
+  private final List<StagedRecords> staged;
   private boolean usesCache;
   private @Nullable SpanWalk walk;
   private long since;
@@ -53,6 +54,7 @@ final class LayerScan {
     this.replica = replica;
     this.request = request;
     this.stamp = stamp;
+    staged = replica.state.stages.committed(request.getLayer());
     // What forks inherit has a cache of its own, and is seldom the present state.
     usesCache = !request.getPinned() && !request.getHistory() && !request.getSuperseded();
   }
@@ -73,11 +75,10 @@ final class LayerScan {
     return false;
   }
 
-  /** Whether the checked entity exists, as of everything applied. */
-  static boolean exists(Replica replica, int layer, Check check) {
+  /** The span's first page, as of everything applied. */
+  static Page present(Replica replica, int layer, Span span) {
     ReadRequest request = ReadRequest.newBuilder().setLayer(layer).build();
-    Page header = new LayerScan(replica, request, Long.MAX_VALUE).page(Spans.of(check.getKey()));
-    return header.getCount() == 0 ? check.getInherited() : PageCursor.of(header).isLive();
+    return new LayerScan(replica, request, Long.MAX_VALUE).page(span);
   }
 
   /** The newest version met above the stamp, or 0. */
@@ -104,7 +105,9 @@ final class LayerScan {
   List<Page> pages(List<Span> spans, long end) {
     List<Page> pages = new ArrayList<>(spans.size());
     try (SpanWalk opened =
-        usesCache() ? null : SpanWalk.over(replica.store, request.getLayer(), spans)) {
+        usesCache() || !staged.isEmpty()
+            ? null
+            : SpanWalk.over(replica.store, request.getLayer(), spans)) {
       walk = opened;
       for (Span span : spans) {
         Span held = Spans.before(span, request.getLayer(), end);
@@ -117,6 +120,34 @@ final class LayerScan {
   }
 
   private Page page(Span span) {
+    return page(span, 0);
+  }
+
+  /** The stored records, with those of the stages from this one on. */
+  private Page page(Span span, int stage) {
+    if (stage == staged.size() || isSpent()) {
+      return storedPage(span);
+    }
+    long at = staged.get(stage).stage().getStamp();
+    Page pending =
+        at > Math.max(request.getSince(), span.getSince())
+            ? staged.get(stage).page(span)
+            : Pages.EMPTY;
+    if (pending.getCount() == 0) {
+      return page(span, stage + 1);
+    } else if (at > stamp) {
+      newest = Math.max(newest, at);
+      validUntil = Math.min(validUntil, at - 1);
+      return page(span, stage + 1);
+    }
+    Span covered = Spans.covered(span, pending).toBuilder().setSince(span.getSince()).build();
+    Page page = StagedRecords.merge(pending, page(covered, stage + 1), request.getHistory());
+    visited += pending.getCount();
+    bytes += pending.getRecords().size();
+    return page;
+  }
+
+  private Page storedPage(Span span) {
     if (isSpent()) {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }

@@ -8,6 +8,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +19,16 @@ import java.util.function.BooleanSupplier;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Messages;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +53,14 @@ final class Leader {
   /** Refusals that are logged but not applied yet. */
   private final Map<CommitId, Integer> refusing = new HashMap<>();
 
+  /** The layers on which a staged commit is waiting for all others to end. */
+  private final IntSet closing = new IntOpenHashSet();
+
+  /** Stages whose end is logged, and perhaps not applied yet. */
+  private final LongSet abandoned = new LongOpenHashSet();
+
   private @Nullable Promise<Done> splitEnded;
+  private boolean draining;
 
   Leader(Replica replica, Proposer proposer, Heads heads) {
     this.heads = heads;
@@ -56,9 +74,13 @@ final class Leader {
   /** Commits or prepares. Any failure but {@code NO_REPLY} means that it never will. */
   long commit(CommitRequest request) {
     Footprint footprint = Footprint.of(request);
+    boolean closes = request.getStage() != 0 && closing.add(request.getLayer());
     try {
-      admit(request, footprint);
+      admit(request, footprint, closes);
     } finally {
+      if (closes) {
+        closing.remove(request.getLayer());
+      }
       reservations.release(footprint, request.getClaim());
     }
     long stamp = proposer.issue(Math.max(request.getAfter(), request.getId().getSent()));
@@ -71,13 +93,20 @@ final class Leader {
   }
 
   /** Returns when the request passes every check and nothing pending could change that. */
-  private void admit(CommitRequest request, Footprint footprint) {
+  private void admit(CommitRequest request, Footprint footprint, boolean closes) {
     Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
     for (boolean first = true; ; first = false) {
       awaitSplit();
       replica.requireHolds(footprint);
       replica.requireLive(request.getLayer());
       LayerHolds.requireWritable(state.layer(request.getLayer()));
+      if (!closes && closing.contains(request.getLayer())) {
+        throw LOCKED.because("a large commit is ahead of this one");
+      } else if (closes && abandoned.contains(request.getStage())) {
+        throw CONFLICT.because("the commit was given up");
+      } else if (closes) {
+        state.stages.requireOpen(request.getStage(), proposer.now());
+      }
       requireWelcome(request);
       validateReads(request);
       // Only now: a doomed commit that waited here would hold up others with its own turns.
@@ -142,13 +171,39 @@ final class Leader {
   }
 
   private void validate(CommitRequest request, Check check) {
-    BooleanSupplier lookUp = () -> LayerScan.exists(replica, request.getLayer(), check);
-    if (heads.presence.exists(request, check, lookUp) != check.getExists()) {
+    boolean exists =
+        check.hasRoom() ? existsWithRoom(request.getLayer(), check) : exists(request, check);
+    if (exists != check.getExists()) {
       String id = Keys.entity(check.getKey());
       throw check.getExists()
           ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
           : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
     }
+  }
+
+  private boolean exists(CommitRequest request, Check check) {
+    int layer = request.getLayer();
+    BooleanSupplier lookUp =
+        () -> exists(check, LayerScan.present(replica, layer, Spans.of(check.getKey())));
+    return state.stages.committed(layer).isEmpty()
+        ? heads.presence.exists(request, check, lookUp)
+        : lookUp.getAsBoolean();
+  }
+
+  /** The header and the props are one row, so their size costs no further look-up. */
+  private boolean existsWithRoom(int layer, Check check) {
+    Page body = LayerScan.present(replica, layer, Spans.upTo(check.getKey(), Part.PROP));
+    long room = check.getRoom() - locks.propBytesAt(Keys.position(layer, check.getKey()));
+    if (!body.getResume().isEmpty()
+        || (body.getRecords().size() > room
+            && Pages.retain(body, PageCursor::isLive).getRecords().size() > room)) {
+      throw Failure.Kind.NEAR_LIMIT.because("an entity has large props");
+    }
+    return exists(check, body);
+  }
+
+  private static boolean exists(Check check, Page records) {
+    return Messages.exists(records) ? PageCursor.of(records).isLive() : check.getInherited();
   }
 
   private static Command command(CommitRequest request, long stamp) {
@@ -163,6 +218,7 @@ final class Leader {
                 .setId(request.getId())
                 .setAttempt(request.getAttempt())
                 .setStamp(stamp)
+                .setStage(request.getStage())
                 .addAllWrites(request.getWritesList()))
         .build();
   }
@@ -215,7 +271,37 @@ final class Leader {
       case LAYER ->
           log(Upkeep.newBuilder().setLayer(upkeep.getLayer().toBuilder().setSince(proposer.now())));
       case SPLIT -> split(upkeep.getSplit().getChild());
-      case HORIZON, KIND_NOT_SET -> log(upkeep.toBuilder());
+      case STAGING -> stage(upkeep.getStaging());
+      case HORIZON, DRAIN, KIND_NOT_SET -> log(upkeep.toBuilder());
+    }
+  }
+
+  private void stage(Staging staging) {
+    proposer.requireRoom();
+    if (staging.getAbandon()) {
+      abandoned.add(staging.getId());
+    }
+    log(Upkeep.newBuilder().setStaging(staging));
+    if (staging.getAbandon()) {
+      abandoned.remove(staging.getId());
+      return;
+    }
+    state.stages.requireOpen(staging.getId(), proposer.now());
+  }
+
+  /** Keeps committed stages draining, one piece at a time so that commits get in between. */
+  void drain() {
+    if (!draining && !state.stages.committed(0).isEmpty()) {
+      draining = true;
+      proposer
+          .append(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setDrain(true)).build())
+          .onDone(
+              done -> {
+                draining = false;
+                if (done.failure() == null) {
+                  drain();
+                }
+              });
     }
   }
 
@@ -251,6 +337,9 @@ final class Leader {
         open.released.await(patience, "prepared transactions to end");
       }
       requireLeading();
+      if (state.stages.inUse()) {
+        throw UNAVAILABLE.because("shard " + shard.getId() + " is busy with a large commit");
+      }
       Shard.Builder child = proposed.toBuilder().setTo(shard.getTo()).setParent(shard.getId());
       if (child.getMembersCount() == 0) {
         child.addAllMembers(replica.log().members());

@@ -60,11 +60,15 @@ final class Locks {
   private final Long2ObjectMap<List<Hold>> byPosition = new Long2ObjectOpenHashMap<>();
   private final Set<Hold> all = new LinkedHashSet<>();
   private final List<Hold> scanning = new ArrayList<>();
+  private final List<Hold> total = new ArrayList<>();
 
   Hold take(CommitRequest request, Footprint footprint, long stamp) {
     Hold hold =
         new Hold(footprint, stamp, request.getParticipantsCount() > 0 ? request.getClaim() : null);
     all.add(hold);
+    if (footprint.isTotal()) {
+      total.add(hold);
+    }
     if (footprint.hasScans() && hold.guardsReads()) {
       scanning.add(hold);
     }
@@ -77,6 +81,7 @@ final class Locks {
   void release(Hold hold) {
     all.remove(hold);
     scanning.remove(hold);
+    total.remove(hold);
     for (LongIterator each = hold.footprint.positions().iterator(); each.hasNext(); ) {
       long position = each.nextLong();
       List<Hold> holds = byPosition.get(position);
@@ -100,6 +105,11 @@ final class Locks {
 
   /** A hold that passes the test and writes what the footprint reads, or guards what it writes. */
   @Nullable Hold clashing(Footprint footprint, Predicate<Hold> counts) {
+    for (Hold hold : footprint.isTotal() ? all : total) {
+      if (footprint.sharesLayerWith(hold.footprint) && counts.test(hold)) {
+        return hold;
+      }
+    }
     for (LongIterator each = footprint.positions().iterator(); each.hasNext(); ) {
       long position = each.nextLong();
       for (Hold hold : at(position)) {
@@ -128,6 +138,15 @@ final class Locks {
       }
     }
     return null;
+  }
+
+  /** How much the commits are about to add to the props there, at most. */
+  long propBytesAt(long position) {
+    long bytes = 0;
+    for (Hold hold : at(position)) {
+      bytes += hold.footprint.propBytesAt(position);
+    }
+    return bytes;
   }
 
   private List<Hold> at(long position) {

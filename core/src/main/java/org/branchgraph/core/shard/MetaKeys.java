@@ -1,8 +1,12 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 
 /** The keys of a shard's own state: {@code shard(4) kind(1) rest}. */
@@ -11,7 +15,11 @@ record MetaKeys(int shard) {
   static final char LAYER = 'l';
   static final char PREPARED = 'p';
   static final char REFUSAL = 'r';
+  static final char STAGE = 't';
   private static final char PROGRESS = 's';
+  private static final char STAGED = 'u';
+  private static final byte STAGED_GUARD = 0;
+  private static final byte STAGED_RECORD = 1;
 
   byte[] progress() {
     return start(PROGRESS, 0).array();
@@ -36,6 +44,33 @@ record MetaKeys(int shard) {
 
   byte[] refusal(CommitId id) {
     return withId(REFUSAL, id, 0).array();
+  }
+
+  byte[] stage(long stage) {
+    return start(STAGE, 8).putLong(stage).array();
+  }
+
+  /** A stage's guard on the entity of this record key. */
+  byte[] guard(long stage, ByteString key) {
+    return staged(stage, STAGED_GUARD, key.substring(0, Keys.partOffset(key)));
+  }
+
+  byte[] stagedRecord(long stage, ByteString key) {
+    return staged(stage, STAGED_RECORD, key);
+  }
+
+  /** A stage's guards and records. */
+  KeyRange allStaged(long stage) {
+    return new KeyRange(
+        Column.META,
+        staged(stage, STAGED_GUARD, ByteString.EMPTY),
+        stagedRecord(stage, Spans.all().getTo()));
+  }
+
+  private byte[] staged(long stage, byte kind, ByteString rest) {
+    ByteBuffer key = start(STAGED, 9 + rest.size()).putLong(stage).put(kind);
+    rest.copyTo(key);
+    return key.array();
   }
 
   KeyRange all(char kind) {

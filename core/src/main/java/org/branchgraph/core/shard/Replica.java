@@ -190,6 +190,11 @@ public final class Replica implements StateMachine {
     return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
   }
 
+  /** Whether the store itself lacks records of the layer that were committed above the stamp. */
+  public boolean isDraining(int layer, long since) {
+    return state.stages.committed(layer).stream().anyMatch(each -> each.stage().getStamp() > since);
+  }
+
   /** About how much has been removed from the store since {@link #reclaiming}. */
   public long freedBytes() {
     return state.freedBytes;
@@ -227,6 +232,7 @@ public final class Replica implements StateMachine {
     if (leading != null) {
       leading.heads.written(batch);
       leading.proposer.oldestApplied();
+      leading.drain();
     }
     children.forEach(listener::born);
   }

@@ -22,6 +22,7 @@ import org.branchgraph.core.store.Store;
 /** What all replicas of a shard agree on, and how a log entry changes it. */
 final class ShardState {
   final Prepares prepares;
+  final Stages stages;
 
   private final Store store;
   private final MetaKeys keys;
@@ -38,6 +39,7 @@ final class ShardState {
     this.store = store;
     this.keys = keys;
     prepares = new Prepares(locks);
+    stages = new Stages(store, keys, prepares);
   }
 
   static void found(Batch batch, Progress.Builder start) {
@@ -59,6 +61,7 @@ final class ShardState {
     if (stored != null) {
       progress = Protos.parse(Progress.parser(), stored);
       each(MetaKeys.PREPARED, Prepared.parser(), prepares::add);
+      each(MetaKeys.STAGE, Stage.parser(), stages::load);
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
       each(MetaKeys.LAYER, LayerState.parser(), row -> layers.put(row.getLayer(), row));
     }
@@ -68,6 +71,7 @@ final class ShardState {
   void forget() {
     progress = Progress.getDefaultInstance();
     prepares.clear();
+    stages.clear();
     refusals.clear();
     layers.clear();
   }
@@ -134,6 +138,7 @@ final class ShardState {
         case COMMIT -> {
           Commit commit = command.getCommit();
           Attempt attempt = new Attempt(commit.getId(), commit.getAttempt());
+          stages.commit(commit.getStage(), commit.getStamp(), batch);
           commit(commit.getLayer(), attempt, commit.getStamp(), commit.getWritesList());
         }
         case PREPARE -> prepare(command.getPrepare());
@@ -146,6 +151,7 @@ final class ShardState {
 
     void finish() {
       expireRefusals();
+      stages.expire(next.getClosed(), batch);
       if (journal.getStampsCount() > 0) {
         batch.put(Column.META, keys.journal(next.getClosed()), journal.build().toByteArray());
       }
@@ -154,6 +160,11 @@ final class ShardState {
     }
 
     private void commit(int layer, Attempt attempt, long stamp, List<Version> writes) {
+      stages.written(layer, writes, batch);
+      store(layer, attempt, stamp, writes);
+    }
+
+    private void store(int layer, Attempt attempt, long stamp, List<Version> writes) {
       journal
           .addClients(attempt.id().getClient())
           .addSequences(attempt.id().getSequence())
@@ -186,6 +197,7 @@ final class ShardState {
       batch.delete(Column.META, keys.prepared(attempt));
       if (decision.getStamp() != 0) {
         CommitRequest request = decided.getRequest();
+        stages.commit(request.getStage(), decision.getStamp(), batch);
         commit(request.getLayer(), attempt, decision.getStamp(), request.getWritesList());
       }
     }
@@ -220,6 +232,16 @@ final class ShardState {
         case LAYER -> setLayer(upkeep.getLayer());
         case HORIZON -> raiseHorizon(upkeep.getHorizon());
         case SPLIT -> split(upkeep.getSplit().getChild());
+        case STAGING -> stages.apply(upkeep.getStaging(), next.getClosed(), batch);
+        case DRAIN ->
+            stages.drain(
+                batch,
+                (stage, records) ->
+                    store(
+                        stage.getLayer(),
+                        Attempt.nobodys(stage.getId()),
+                        stage.getStamp(),
+                        records));
         case CLOSE, KIND_NOT_SET -> {}
       }
     }
@@ -227,9 +249,11 @@ final class ShardState {
     private void rewrite(Rewrite rewrite) {
       int layer = rewrite.getLayer();
       if (admits(rewrite) && rewrite.getPieceOf() != 0) {
-        Attempt nobodys =
-            new Attempt(CommitId.newBuilder().setClient(rewrite.getEpoch()).build(), 0);
-        commit(layer, nobodys, rewrite.getPieceOf(), rewrite.getPutsList());
+        commit(
+            layer,
+            Attempt.nobodys(rewrite.getEpoch()),
+            rewrite.getPieceOf(),
+            rewrite.getPutsList());
       } else if (admits(rewrite)) {
         freedBytes += rewrite.getFreedBytes();
         rewrite.getRemovalsList().forEach(gone -> StoredValues.remove(batch, layer, gone));
@@ -259,6 +283,7 @@ final class ShardState {
       long to = Math.min(next.getShard().getTo(), Keys.firstPosition(layer + 1));
       if (state.getLife() == LayerState.Life.DROPPED && from < to) {
         KeyRange.ofRecords(from, to).forEach(this::erase);
+        stages.erase(layer, batch);
       }
     }
 
@@ -286,6 +311,8 @@ final class ShardState {
     private void split(Shard proposed) {
       Shard child = proposed.toBuilder().setBornAt(next.getClosed()).build();
       MetaKeys childKeys = new MetaKeys(child.getId());
+      // Any that was opened since the leader looked.
+      stages.abandonAll(0, batch);
       found(batch, next.build().toBuilder().setShard(child));
       refusals.keySet().forEach(id -> storeRefusal(childKeys, id));
       for (LayerState state : List.copyOf(layers.values())) {

@@ -32,16 +32,19 @@ public final class StoredValues {
         key.length - Keys.LAYER_BYTES - Keys.STAMP_BYTES, stored.length - VALUE_OFFSET);
   }
 
-  public static void put(Batch batch, int layer, Version version, long stamp) {
-    byte[] key = Keys.stored(layer, version.getKey(), stamp);
+  static byte[] of(Version version) {
     if (!version.hasValue()) {
-      batch.put(Column.GRAPH, key, TOMBSTONE);
-      return;
+      return TOMBSTONE;
     }
     ByteBuffer value = ByteBuffer.allocate(1 + version.getValue().size()).put((byte) 1);
     version.getValue().copyTo(value);
-    batch.put(Column.GRAPH, key, value.array());
-    if (!version.getContent().isEmpty()) {
+    return value.array();
+  }
+
+  public static void put(Batch batch, int layer, Version version, long stamp) {
+    byte[] key = Keys.stored(layer, version.getKey(), stamp);
+    batch.put(Column.GRAPH, key, of(version));
+    if (version.hasValue() && !version.getContent().isEmpty()) {
       batch.put(Column.CONTENT, key, version.getContent().toByteArray());
     }
   }

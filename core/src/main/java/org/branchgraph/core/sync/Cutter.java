@@ -129,11 +129,17 @@ final class Cutter {
     List<Trail> later = Trail.of(Pages.versions(history));
     List<ByteString> fresh =
         later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
-    Iterator<@Nullable ByteString> before = lookups.values(base, fresh, deadline).iterator();
+    Iterator<@Nullable ByteString> before = lookups.values(base, fresh, deadline);
+    long bytes = 0;
     for (Trail more : later) {
+      if (bytes >= CHUNK_BYTES) {
+        end = more.key();
+        break;
+      }
       Trail start = trails.get(more.key());
       Trail whole =
           atStops(start == null ? new Trail(more.key(), before.next(), List.of()) : start, more);
+      bytes += start != null || whole.before() == null ? 0 : whole.before().size();
       if (!whole.versions().isEmpty()) {
         trails.put(more.key(), whole);
       }
@@ -145,7 +151,8 @@ final class Cutter {
     Layer layer = viewAt.apply(stops.getLast()).top();
     PageWriter history = new PageWriter();
     ByteString resume = ByteString.EMPTY;
-    for (Span span = whole; span != null && history.count() < limit; ) {
+    for (Span span = whole;
+        span != null && history.count() < limit && history.bytes() < CHUNK_BYTES; ) {
       if (deadline.passed()) {
         throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
       }

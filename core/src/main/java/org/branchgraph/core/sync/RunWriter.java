@@ -158,7 +158,7 @@ final class RunWriter {
       span = Spans.after(span, page);
     }
     ByteString key = Keys.ownerHash(Keys.header(id));
-    Trail hash = new Trail(key, lookups.values(base, List.of(key), deadline).getFirst(), List.of());
+    Trail hash = new Trail(key, lookups.values(base, List.of(key), deadline).next(), List.of());
     List<Trail.HashStep> steps = new ArrayList<>();
     amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(hash, stop, sum)));
     return steps;
@@ -237,7 +237,7 @@ final class RunWriter {
       }
     }
     List<ByteString> keys = unknown.stream().map(i -> trails.get(i).key()).toList();
-    Iterator<@Nullable ByteString> before = lookups.values(inherited, keys, deadline).iterator();
+    Iterator<@Nullable ByteString> before = lookups.values(inherited, keys, deadline);
     for (int i : unknown) {
       trails.set(i, new Trail(trails.get(i).key(), before.next(), trails.get(i).versions()));
     }

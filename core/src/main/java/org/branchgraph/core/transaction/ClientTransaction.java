@@ -3,6 +3,7 @@ package org.branchgraph.core.transaction;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.primitives.Ints;
+import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
@@ -123,22 +124,28 @@ final class ClientTransaction {
         complete = reply.getIds().getCursor() == 0;
       }
       case COMMIT -> {
-        CommitId id = request.getCommit().getId();
         reply.setCommitted(
-            gateway.admission.commit(bytes, open.deadline(), () -> commit(open, id)));
-        return true;
+            gateway.admission.commit(
+                bytes, open.deadline(), () -> commit(open, request.getCommit())));
+        return !reply.getCommitted().getUnfinished();
       }
       case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}
     }
     return request.getLast() && complete && edits == 0;
   }
 
-  private Committed commit(Transaction open, CommitId id) {
+  private Committed commit(Transaction open, Commit commit) {
+    CommitId id = commit.getId();
     if (edits > 0) {
       gateway.views().requirePast(id.getSent());
       open.actFor(caller.token());
     }
-    return Committed.newBuilder().setStamp(open.commit(Attempt.withoutUnknownFields(id))).build();
+    long stamp = open.commit(Attempt.withoutUnknownFields(id), commit.getResumable());
+    Committed.Builder committed = Committed.newBuilder();
+    return (stamp == Transaction.UNFINISHED
+            ? committed.setUnfinished(true)
+            : committed.setStamp(stamp))
+        .build();
   }
 
   private GraphReader reader(Transaction open) {

@@ -29,6 +29,9 @@ final class Participants {
         shard -> parts.computeIfAbsent(shard, unused -> shell.toBuilder());
     Function<ByteString, CommitRequest.Builder> holderOf =
         key -> partOf.apply(map.shardAt(Keys.position(layer, key)).getId());
+    if (whole.getStage() != 0) {
+      map.shardsOf(layer).forEach(shard -> partOf.apply(shard.getId()).setStage(whole.getStage()));
+    }
     whole.getChecksList().forEach(check -> holderOf.apply(check.getKey()).addChecks(check));
     whole.getWritesList().forEach(write -> holderOf.apply(write.getKey()).addWrites(write));
     for (Reads reads : whole.getReadsList()) {

@@ -4,12 +4,14 @@ import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,13 +20,17 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.SetProps;
+import org.branchgraph.core.graph.Body;
 import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
@@ -33,6 +39,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +53,12 @@ final class Plan {
   record UserEdit(Edit edit) implements Step {}
 
   record RawWrite(Version version) implements Step {}
+
+  /** About what a record that is deleted takes in memory, beyond its key. */
+  private static final int BYTES_PER_DELETED = 128;
+
+  private static final int DELETE_BYTES_PER_STEP = 512;
+  private static final int TIDIED_MAX = 10_000;
 
   private final RecordSource source;
 
@@ -63,7 +76,19 @@ final class Plan {
 
   private int stepsDone;
 
-  Plan(RecordSource source, boolean binding) {
+  private final Map<String, Long> propBytes = new LinkedHashMap<>();
+
+  /** Each with the number of steps that came before its delete. */
+  private final Map<String, Integer> cleared = new LinkedHashMap<>();
+
+  private long deleteBytes;
+
+  /**
+   * @param deleteBytes the memory for the tombstones of deletes; beyond it, entities are {@link
+   *     #cleared}
+   */
+  Plan(RecordSource source, boolean binding, long deleteBytes) {
+    this.deleteBytes = deleteBytes;
     this.source = source;
     this.binding = binding;
   }
@@ -90,21 +115,53 @@ final class Plan {
         own.add(earlier.get(earlier.lastKey()));
       }
     }
-    return Pages.visible(Pages.of(own, ByteString.EMPTY), page);
+    return Pages.visible(Pages.of(own, ByteString.EMPTY), withoutCleared(page, steps));
+  }
+
+  /**
+   * For each entity that gets props, at least the bytes of its records that were written or read.
+   */
+  Map<String, Long> propBytes() {
+    return propBytes;
+  }
+
+  /** The deleted entities whose stored records must all go, though the writes do not list them. */
+  Set<String> cleared() {
+    return cleared.keySet();
+  }
+
+  /** Of those records, the ones that are written again after the delete. */
+  Set<ByteString> writtenAgain() {
+    return writes.values().stream()
+        .filter(Version::hasValue)
+        .map(Version::getKey)
+        .filter(key -> isCleared(key, Integer.MAX_VALUE))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isCleared(ByteString key, int steps) {
+    Part part = Keys.part(key);
+    String owner = part == Part.IN ? Keys.link(key).getSource() : Keys.entity(key);
+    return part.isData() && cleared.getOrDefault(owner, Integer.MAX_VALUE) < steps;
+  }
+
+  private Page withoutCleared(Page page, int steps) {
+    return cleared.isEmpty() ? page : Pages.retain(page, record -> !isCleared(record.key(), steps));
   }
 
   /** The page as it is with this plan's writes. */
   private Page over(Span span, Page page) {
+    Page left = withoutCleared(page, Integer.MAX_VALUE);
     Span covered = Spans.covered(span, page);
     Collection<Version> own = writes.subMap(covered.getFrom(), covered.getTo()).values();
-    return own.isEmpty() ? page : Pages.visible(Pages.of(own, ByteString.EMPTY), page);
+    return own.isEmpty() ? left : Pages.visible(Pages.of(own, ByteString.EMPTY), left);
   }
 
   void add(List<Step> steps) {
-    prefetch(steps);
-    for (Step step : steps) {
-      switch (step) {
-        case UserEdit(Edit edit) -> apply(edit);
+    deleteBytes += (long) DELETE_BYTES_PER_STEP * steps.size();
+    for (int i = 0; i < steps.size(); i++) {
+      switch (steps.get(i)) {
+        case UserEdit(Edit edit) -> apply(edit, find(edit, steps.subList(i, steps.size())));
         case RawWrite(Version version) -> writeRaw(version);
       }
       stepsDone++;
@@ -112,17 +169,63 @@ final class Plan {
     fetched.clear();
   }
 
+  /**
+   * Refuses the plan if it takes any of these entities' props past the limits. Also drops the
+   * records of removed props where they hide nothing, since they would pile up.
+   */
+  void measure(List<String> ids) {
+    SpanReader reader =
+        new SpanReader(
+            Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.PROP)), source::read);
+    List<Version> tidied = new ArrayList<>(0);
+    for (String id : ids) {
+      Body before = new Body(prop -> {});
+      Body after = new Body(prop -> {});
+      reader.next(
+          (span, page) -> {
+            Pages.versions(page).forEach(before::add);
+            for (Version record : Pages.versions(over(span, page))) {
+              if (!after.add(record) && tidied.size() < TIDIED_MAX) {
+                tidied.add(Records.detached(Records.tombstone(record.getKey())));
+              }
+            }
+          });
+      before.finish();
+      after.finish();
+      Limits.checkGrowth(id, before.size(), after.size());
+    }
+    tidied.forEach(this::write);
+  }
+
+  /** What the edit depends on; for a delete, the first page of that. */
+  private Page find(Edit edit, List<Step> ahead) {
+    Span span = dependency(edit);
+    if (span == null) {
+      return Pages.EMPTY;
+    }
+    while (!fetched.containsKey(span)) {
+      prefetch(ahead);
+    }
+    Page first = fetched.get(span);
+    return over(span, edit.hasDelete() ? first : source.complete(span, first, Part.IN));
+  }
+
+  /** Only one reply is held at a time. */
   private void prefetch(List<Step> steps) {
     Set<Span> wanted = new LinkedHashSet<>();
-    for (Step step : steps) {
-      Span span = step instanceof UserEdit(Edit edit) ? dependency(edit) : null;
+    for (int i = 0; i < steps.size() && wanted.size() < RecordSource.SPANS_PER_READ; i++) {
+      Span span = steps.get(i) instanceof UserEdit(Edit edit) ? dependency(edit) : null;
       if (span != null) {
         wanted.add(span);
       }
     }
-    List<Span> spans = List.copyOf(wanted);
-    for (Page page : source.readAll(spans, Part.IN)) {
-      fetched.put(spans.get(fetched.size()), page);
+    fetched.clear();
+    Iterator<Page> pages = source.read(List.copyOf(wanted)).iterator();
+    for (Span span : wanted) {
+      Page page = pages.next();
+      if (!page.getResume().equals(span.getFrom())) {
+        fetched.put(span, page);
+      }
     }
   }
 
@@ -135,12 +238,7 @@ final class Plan {
     };
   }
 
-  private void apply(Edit edit) {
-    Span span = dependency(edit);
-    Page found =
-        span == null
-            ? Page.getDefaultInstance()
-            : over(span, fetched.getOrDefault(span, Page.getDefaultInstance()));
+  private void apply(Edit edit, Page found) {
     switch (edit.getKindCase()) {
       case CREATE -> create(edit.getCreate());
       case SET -> set(edit.getSet().getId(), edit.getSet().getPropsList());
@@ -162,7 +260,8 @@ final class Plan {
   private void create(Entity entity) {
     require(entity.getId(), false);
     existsNow.put(entity.getId(), true);
-    write(Records.header(entity.getId(), entity.getType(), entity.getPropsList()));
+    writeProps(
+        entity.getId(), Records.header(entity.getId(), entity.getType(), entity.getPropsList()));
     if (!entity.getContent().isEmpty()) {
       write(Records.content(entity.getId(), entity.getContent()));
     }
@@ -178,7 +277,8 @@ final class Plan {
 
   private void set(String id, Collection<Prop> props) {
     require(id, true);
-    props.forEach(prop -> write(Records.of(Keys.prop(id, prop.getName()), prop.getValue())));
+    props.forEach(
+        prop -> writeProps(id, Records.of(Keys.prop(id, prop.getName()), prop.getValue())));
   }
 
   private void link(Link link, @Nullable ByteString value) {
@@ -191,18 +291,36 @@ final class Plan {
 
   /** Every record gets a tombstone, so the id can be used again with nothing left over. */
   private void delete(String id, Page found) {
-    look(id, found);
+    see(id, Messages.exists(found));
     require(id, true);
-    Span span = Spans.entity(id, Part.HEADER, Part.IN);
-    for (Page page = found; ; ) {
+    Span rest = Spans.entity(id, Part.HEADER, Part.IN);
+    for (Page page = found; deleteBytes > 0 && !cleared.containsKey(id); page = read(rest)) {
       Pages.versions(page).forEach(version -> deleteRecord(id, version.getKey()));
-      Span rest = Spans.after(span, page);
-      if (rest == null || !binding) {
+      rest = Spans.after(rest, page);
+      if (rest == null || !binding || deleteBytes <= 0) {
         break;
       }
-      page = over(rest, source.read(List.of(rest)).getFirst());
+    }
+    if (rest != null) {
+      clear(id);
     }
     existsNow.put(id, false);
+  }
+
+  private void clear(String id) {
+    cleared.putIfAbsent(id, stepsDone);
+    write(Records.tombstone(Keys.header(id)));
+    Span owned = Spans.entity(id, Part.HEADER, Part.OUT);
+    Pages.versions(over(owned, Pages.EMPTY)).forEach(version -> deleteRecord(id, version.getKey()));
+    for (Span rest = Spans.links(id, true, null); binding && rest != null; ) {
+      Page page = read(rest);
+      Pages.versions(page).forEach(version -> deleteRecord(id, version.getKey()));
+      rest = Spans.after(rest, page);
+    }
+  }
+
+  private Page read(Span span) {
+    return over(span, source.read(List.of(span)).getFirst());
   }
 
   private void deleteRecord(String id, ByteString key) {
@@ -214,11 +332,10 @@ final class Plan {
             "'%s' cannot be deleted while '%s' has a '%s' link to it; unlink that first"
                 .formatted(id, link.getSource(), link.getType()));
       }
-    } else if (!part.isCollectors()) {
-      write(Records.tombstone(key));
-      if (part == Part.OUT) {
-        write(Records.tombstone(Keys.mirrorOf(key)));
-      }
+    }
+    for (ByteString gone : Keys.goingWith(key)) {
+      deleteBytes -= gone.size() + BYTES_PER_DELETED;
+      write(Records.detached(Records.tombstone(gone)));
     }
   }
 
@@ -258,14 +375,18 @@ final class Plan {
 
   /** What was read needs no check of its own, since the commit checks the read. */
   private @Nullable Entity look(String id, Page found) {
-    Entity entity = Records.entity(found);
+    see(id, Messages.exists(found));
+    propBytes.merge(id, (long) found.getRecords().size(), Long::sum);
+    return Records.entity(found);
+  }
+
+  private void see(String id, boolean exists) {
     if (binding) {
-      Boolean assumed = existsNow.put(id, entity != null);
-      if (assumed != null && assumed && entity == null) {
+      Boolean assumed = existsNow.put(id, exists);
+      if (assumed != null && assumed && !exists) {
         throw NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it");
       }
     }
-    return entity;
   }
 
   private void require(String id, boolean exists) {
@@ -284,6 +405,11 @@ final class Plan {
       existsNow.put(Keys.entity(version.getKey()), version.hasValue());
     }
     write(version.getStamp() == 0 ? version : version.toBuilder().clearStamp().build());
+  }
+
+  private void writeProps(String id, Version record) {
+    propBytes.merge(id, (long) record.getSerializedSize(), Long::sum);
+    write(record);
   }
 
   private void write(Version version) {

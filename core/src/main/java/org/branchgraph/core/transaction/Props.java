@@ -8,11 +8,18 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.runtime.Failure;
 
 /** Works out which props to set, for edits that depend on the present values. */
 final class Props {
   private static final Value ZERO = Value.newBuilder().setInteger(0).build();
+
+  private static final int NAMED_MAX = 20;
 
   private Props() {}
 
@@ -39,6 +46,21 @@ final class Props {
               return amount.toBuilder().setValue(sum).build();
             })
         .toList();
+  }
+
+  /** Names some of the props, since a user who cannot read them has no other way to learn that. */
+  static Failure tooLargeToRead(String id, List<Page> firstPages) {
+    List<String> names =
+        firstPages.stream()
+            .flatMap(page -> Pages.versions(page).stream())
+            .filter(
+                record -> Keys.part(record.getKey()) == Part.PROP && !Keys.isKept(record.getKey()))
+            .limit(NAMED_MAX)
+            .map(record -> Keys.rest(record.getKey()).getFirst())
+            .toList();
+    return INVALID_ARGUMENT.because(
+        "the props of '%s' are too large to read at once, and the limit is 16 MiB; read some by name in a table, and remove some or delete it. Among them are %s"
+            .formatted(id, names));
   }
 
   private static Value sum(String id, Prop amount, Value value) {

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -14,6 +14,10 @@ import org.branchgraph.core.graph.Spans;
 @FunctionalInterface
 interface RecordSource {
   int SPANS_PER_READ = 1024;
+  int LEADING_BYTES = 2 << 20;
+
+  /** Above what the records of an entity take that is within the limits. */
+  long ENTITY_BYTES_MAX = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 64 << 20, 128 << 20);
 
   /** One page for each span. */
   List<Page> read(List<Span> spans);
@@ -29,18 +33,36 @@ interface RecordSource {
   /** As {@link #readLeading}, given the spans' first pages. */
   default List<Page> extend(List<Span> spans, List<Page> pages, Part farEnough) {
     List<Page> leading = new ArrayList<>(pages.size());
+    long bytes = 0;
     for (Page page : pages) {
       Span span = spans.get(leading.size());
-      if (page.getResume().equals(span.getFrom())) {
+      if (page.getResume().equals(span.getFrom())
+          || (bytes >= LEADING_BYTES && !hasReached(page.getResume(), farEnough))) {
         break;
       }
-      while (!hasReached(page.getResume(), farEnough)) {
-        Span rest = Spans.between(page.getResume(), span.getTo());
-        page = Pages.join(page, read(List.of(rest)).getFirst());
-      }
-      leading.add(page);
+      leading.add(complete(span, page, farEnough));
+      bytes += leading.getLast().getRecords().size();
     }
     return leading;
+  }
+
+  /** Reads on from a span's first page, until it ends or has reached the given part. */
+  default Page complete(Span span, Page first, Part farEnough) {
+    if (hasReached(first.getResume(), farEnough)) {
+      return first;
+    }
+    List<Page> pages = new ArrayList<>(List.of(first));
+    int bytes = first.getRecords().size();
+    while (!hasReached(pages.getLast().getResume(), farEnough)) {
+      if (bytes > ENTITY_BYTES_MAX) {
+        throw Props.tooLargeToRead(Keys.entity(span.getFrom()), pages);
+      }
+      pages.add(read(List.of(Spans.between(pages.getLast().getResume(), span.getTo()))).getFirst());
+      bytes += pages.getLast().getRecords().size();
+    }
+    PageWriter whole = new PageWriter(bytes);
+    pages.forEach(whole::addAll);
+    return whole.build(pages.getLast().getResume());
   }
 
   /** As {@link #readLeading}, for all the spans. */

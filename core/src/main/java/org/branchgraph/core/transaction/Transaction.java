@@ -8,7 +8,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.Begin;
@@ -41,6 +40,12 @@ public final class Transaction {
     SYSTEM
   }
 
+  /** What {@link #commit(CommitId, boolean)} returns if it has to be called again. */
+  static final long UNFINISHED = -1;
+
+  private static final long DELETE_BYTES = 4 << 20;
+  private static final int LARGE_DELETES_MAX = 3;
+
   private final Gateway gateway;
   private final BranchReader layers;
   private final Begin begin;
@@ -55,6 +60,8 @@ public final class Transaction {
 
   private int previewed;
   private int stepsSeen = Integer.MAX_VALUE;
+  private @Nullable LargeDelete largeDelete;
+  private int largeDeletes;
   private boolean holdsLost;
   private boolean sent;
   private long committedAt;
@@ -118,7 +125,7 @@ public final class Transaction {
   public List<Page> read(List<Span> spans, int limit, boolean content) {
     if (previewed < steps.size()) {
       if (preview == null) {
-        preview = new Plan(wanted -> readUnswept(wanted, 0, false), false);
+        preview = new Plan(wanted -> readUnswept(wanted, 0, false), false, DELETE_BYTES);
       }
       preview.add(steps.subList(previewed, steps.size()));
       previewed = steps.size();
@@ -179,12 +186,15 @@ public final class Transaction {
   /** Returns the commit's stamp, or the snapshot's if nothing was written. */
   public long commit() {
     if (committedAt == 0) {
-      committedAt = commit(gateway.transactions().nextCommitId());
+      committedAt = commit(gateway.transactions().nextCommitId(), false);
     }
     return committedAt;
   }
 
-  long commit(CommitId id) {
+  /**
+   * @param resumable whether the caller asks again while a large delete is being staged
+   */
+  long commit(CommitId id, boolean resumable) {
     if (steps.isEmpty()) {
       return fixSnapshot();
     } else if (!holdsWhatItReads() && kind != Kind.SYSTEM) {
@@ -192,21 +202,37 @@ public final class Transaction {
           "this transaction read while its node was cut off, so it cannot write; run it again");
     }
     Committer committer = new Committer(gateway, deadline);
+    boolean nearLimit = false;
     for (int retries = 0; ; retries++) {
       // What the edits depend on is read afresh, so that it is never the user's conflict.
       Claim queued = claim.toBuilder().setRetries(retries).build();
       StrongSnapshot basis = new StrongSnapshot(layers, queued, after(), false);
       try {
-        Plan plan = new Plan(spans -> basis.read(spans, 0, false, deadline), true);
+        Plan plan = new Plan(spans -> basis.read(spans, 0, false, deadline), true, DELETE_BYTES);
         plan.add(steps);
         if (plan.writes().isEmpty() && plan.expected().isEmpty()) {
           requireReadsHold(basis.stamp());
           return basis.stamp();
         }
-        CommitRequest.Builder request = request(id, plan, basis);
+        CommitRequest.Builder request = request(id, plan, basis, nearLimit);
+        if (!plan.cleared().isEmpty()) {
+          LargeDelete delete = largeDeleteFor(plan);
+          if (!delete.staged().isDone()) {
+            awaitStaging(delete, resumable);
+            if (resumable) {
+              return UNFINISHED;
+            }
+            continue;
+          }
+          delete.joinTo(request);
+        }
         sent = true;
         return committer.commit(request);
       } catch (Failure failure) {
+        if (failure.kind() == Failure.Kind.NEAR_LIMIT) {
+          nearLimit = true;
+          continue;
+        }
         boolean blind = basis.oldestStamp() == Long.MAX_VALUE;
         if (blind || failure.isTransient() || failure.kind() == OUTCOME_UNKNOWN) {
           throw failure;
@@ -228,13 +254,36 @@ public final class Transaction {
     this.token = token;
   }
 
+  private LargeDelete largeDeleteFor(Plan plan) {
+    if (largeDelete != null && largeDelete.serves(plan)) {
+      return largeDelete;
+    } else if (++largeDeletes > LARGE_DELETES_MAX) {
+      throw UNAVAILABLE.because("other commits kept changing what is to be deleted; try again");
+    } else if (largeDelete != null) {
+      largeDelete.close();
+    }
+    largeDelete = new LargeDelete(gateway, branch(), plan);
+    return largeDelete;
+  }
+
+  private void awaitStaging(LargeDelete delete, boolean resumable) {
+    if (!delete.staged().endsBy(deadline.within(deadline.millisLeft() * 3 / 4)) && !resumable) {
+      throw UNAVAILABLE.because(
+          "deleting so many links takes longer; allow a longer timeout, or upgrade the client");
+    }
+  }
+
   private void requireReadsHold(long stamp) {
     if (snapshot instanceof StrongSnapshot strong) {
       strong.requireUnchangedUntil(stamp, deadline);
     }
   }
 
-  private CommitRequest.Builder request(CommitId id, Plan plan, StrongSnapshot basis) {
+  private CommitRequest.Builder request(
+      CommitId id, Plan plan, StrongSnapshot basis, boolean nearLimit) {
+    // First, since it may read and write.
+    List<Check> checks =
+        Checks.of(plan, spans -> layers.inherited(spans, 0, false, deadline).await(), nearLimit);
     CommitRequest.Builder request =
         CommitRequest.newBuilder()
             .setLayer(branch().getId())
@@ -242,23 +291,13 @@ public final class Transaction {
             .setToken(token)
             .setAfter(Math.max(after(), Math.max(snapshot.stamp(), basis.stamp())))
             .setClaim(claim)
+            .addAllChecks(checks)
             .addAllWrites(plan.writes());
     if (basis.stamp() != 0) {
       request.addReads(basis.reads());
     }
     if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {
       request.addReads(strong.reads());
-    }
-    List<Span> headers = new ArrayList<>(plan.expected().size());
-    plan.expected().keySet().forEach(each -> headers.add(Spans.of(Keys.header(each))));
-    RecordSource inherited = spans -> layers.inherited(spans, 0, false, deadline).await();
-    Iterator<Boolean> expected = plan.expected().values().iterator();
-    for (Page page : inherited.readAll(headers, Part.PROP)) {
-      request.addChecks(
-          Check.newBuilder()
-              .setKey(headers.get(request.getChecksCount()).getFrom())
-              .setExists(expected.next())
-              .setInherited(page.getCount() > 0));
     }
     return request;
   }
@@ -287,6 +326,9 @@ public final class Transaction {
 
   /** A commit that was sent has ended its turns already. */
   void ended() {
+    if (largeDelete != null) {
+      largeDelete.close();
+    }
     if (!sent && snapshot instanceof StrongSnapshot strong) {
       strong.releaseTurns();
     }

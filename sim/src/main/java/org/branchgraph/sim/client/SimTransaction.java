@@ -143,8 +143,12 @@ public final class SimTransaction implements Edits {
     Connection via = connect();
     resolve.setId(client.newCommitId(via));
     Request.Builder request =
-        Request.newBuilder().setCommit(Commit.newBuilder().setId(resolve.getId()));
+        Request.newBuilder()
+            .setCommit(Commit.newBuilder().setId(resolve.getId()).setResumable(true));
     Reply reply = exchange(via, request);
+    if (reply != null && reply.getCommitted().getUnfinished()) {
+      return commit();
+    }
     over = true;
     if (edited && (reply == null || reply.getProblem().getCode() == OUTCOME_UNKNOWN)) {
       long stamp = resolve();

@@ -8,6 +8,7 @@ import static org.branchgraph.sim.collector.Scene.entities;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.GarbageEntity;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.Removal;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a pass takes, and what it leaves. */
 class PassTest {
+  private static final String LONG_NAME = "n".repeat(100);
+
   @Test
   void takesOldGarbageWithItsCyclesAndLeavesTheRest() {
     Scene.play(
@@ -268,14 +271,18 @@ class PassTest {
         2,
         Scene.SPEC.withRules(rules -> rules.setCollectorBytes(60_000)),
         scene -> {
-          draw(scene.main, chain("n", 600), "n19>n10", "n70>n60");
+          draw(
+              scene.main,
+              Stream.of(chain("n", 600), "n19>n10", "n70>n60")
+                  .map(path -> path.replace("n", LONG_NAME))
+                  .toArray(String[]::new));
           scene.age();
           Promise<Done> passes =
               scene.world.start(() -> IntStream.range(0, 3).forEach(i -> scene.collect()));
           while (!passes.isDone()) {
             List<String> left = entities(scene.main);
-            assertThat(left.contains("n10")).isEqualTo(left.contains("n19"));
-            assertThat(left.contains("n60")).isEqualTo(left.contains("n70"));
+            assertThat(left.contains(LONG_NAME + 10)).isEqualTo(left.contains(LONG_NAME + 19));
+            assertThat(left.contains(LONG_NAME + 60)).isEqualTo(left.contains(LONG_NAME + 70));
           }
           passes.await();
           assertThat(entities(scene.main)).isEmpty();
@@ -283,12 +290,29 @@ class PassTest {
   }
 
   @Test
-  void cycleLargerThanMemoryIsReportedAndStarvesNothing() {
+  void cycleWhoseRecordsDoNotFitInMemoryGoesAtOnce() {
+    Scene.play(
+        2,
+        Scene.SPEC.withRules(rules -> rules.setCollectorBytes(100_000)),
+        scene -> {
+          draw(scene.main, chain("n", 700) + ">n0", "root>live", "n5>live");
+          scene.age();
+          Promise<Done> pass = scene.world.start(scene::collect);
+          while (!pass.isDone()) {
+            assertThat(entities(scene.main).size()).isIn(1, 701);
+          }
+          pass.await();
+          assertThat(entities(scene.main)).containsExactly("live");
+        });
+  }
+
+  @Test
+  void cycleWhoseIdsDoNotFitInMemoryIsReportedAndStarvesNothing() {
     Scene.play(
         1,
         Scene.SPEC.withRules(rules -> rules.setCollectorBytes(60_000)),
         scene -> {
-          draw(scene.main, chain("n", 700) + ">n0", "a>b");
+          draw(scene.main, chain(LONG_NAME, 700) + ">" + LONG_NAME + 0, "a>b");
           scene.age();
           assertThat(scene.pass(false).getProblem()).contains("cycle");
           assertThat(entities(scene.main)).hasSize(700).doesNotContain("a", "b");

@@ -169,7 +169,7 @@ final class Scene {
                     return fenced;
                   },
                   removed -> {},
-                  new Sweep.Terms(old, 100_000, Gate.oneAtATime(), pass))
+                  new Sweep.Terms(old, 60_000_000, Gate.oneAtATime(), pass))
               .run();
         };
     world

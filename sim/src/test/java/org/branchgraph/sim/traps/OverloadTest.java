@@ -78,7 +78,14 @@ class OverloadTest {
   /** Over half the room of a node with the tests' heap of 2 GiB. */
   private static SimTransaction large(Stage stage, SimBranch branch) {
     SimTransaction tx = branch.weak();
-    tx.set(stage.left, Map.of("survey", ByteString.copyFrom(new byte[33 << 20])));
+    tx.setContent(stage.left, ByteString.copyFrom(new byte[15 << 20]));
+    // A link is stored at both its ends.
+    tx.link(
+        stage.left,
+        "to",
+        stage.left,
+        "k",
+        Map.of("survey", ByteString.copyFrom(new byte[9 << 20])));
     return tx;
   }
 }

@@ -3,6 +3,7 @@ package org.branchgraph.core.collector.scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -34,7 +35,17 @@ public final class Reading {
 
   /** The view's live records. */
   public void live(View view, List<Span> spans, ObjIntConsumer<Version> visitor) {
-    read(spans, visitor, (some, deadline) -> gateway.reader().read(view, some, 0, false, deadline));
+    live(view, spans, visitor, index -> true);
+  }
+
+  /** As the other, but it asks before it goes on with a span that did not end in its last page. */
+  public void live(
+      View view, List<Span> spans, ObjIntConsumer<Version> visitor, IntPredicate goOn) {
+    read(
+        spans,
+        visitor,
+        goOn,
+        (some, deadline) -> gateway.reader().read(view, some, 0, false, deadline));
   }
 
   /** The live records below the view's own layer. */
@@ -42,6 +53,7 @@ public final class Reading {
     read(
         spans,
         visitor,
+        index -> true,
         (some, deadline) ->
             gateway.reader().inherited(view.inherited(), some, 0, false, deadline).await());
   }
@@ -51,6 +63,7 @@ public final class Reading {
     read(
         spans,
         visitor,
+        index -> true,
         (some, deadline) ->
             gateway
                 .reader()
@@ -63,6 +76,7 @@ public final class Reading {
   private void read(
       List<Span> spans,
       ObjIntConsumer<Version> visitor,
+      IntPredicate goOn,
       BiFunction<List<Span>, Deadline, List<Page>> source) {
     List<Rest> open = new ArrayList<>();
     for (int next = 0; next < spans.size() || !open.isEmpty(); ) {
@@ -78,7 +92,7 @@ public final class Reading {
         int index = asked.get(i).index();
         Pages.versions(pages.get(i)).forEach(version -> visitor.accept(version, index));
         Span rest = Spans.after(asked.get(i).span(), pages.get(i));
-        if (rest != null) {
+        if (rest != null && goOn.test(index)) {
           open.add(new Rest(rest, index));
         }
       }

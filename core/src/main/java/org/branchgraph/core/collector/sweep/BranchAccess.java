@@ -8,6 +8,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.StagedCommit;
 import org.branchgraph.core.view.View;
 
 /** How a sweep reads and writes its branch. */
@@ -51,6 +52,10 @@ record BranchAccess(Gateway gateway, Branch branch) {
         .transactions()
         .commitIfUnchanged(
             branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size()));
+  }
+
+  StagedCommit stage() {
+    return new StagedCommit(gateway, branch.getId(), true);
   }
 
   private Deadline deadline(int writes) {

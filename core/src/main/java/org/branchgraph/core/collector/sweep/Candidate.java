@@ -9,6 +9,8 @@ final class Candidate {
   enum State {
     /** Met, but not read: it may be garbage too. */
     UNREAD,
+    /** Read in part: it has more records than there was room for. */
+    LARGE,
     /** It stays, with all that it links to. */
     KEPT,
     /** It does not exist. */

@@ -56,7 +56,8 @@ record Component(List<Candidate> members) {
   boolean isComplete() {
     return members.stream()
         .flatMap(Component::neighbours)
-        .noneMatch(each -> each.state == Candidate.State.UNREAD);
+        .noneMatch(
+            each -> each.state == Candidate.State.UNREAD || each.state == Candidate.State.LARGE);
   }
 
   long flaggedSince() {

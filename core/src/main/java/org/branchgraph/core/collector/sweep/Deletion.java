@@ -5,6 +5,8 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -21,8 +23,11 @@ import org.branchgraph.core.view.View;
  * and linked to by none but each other, in a commit that fails if any of that has changed.
  */
 final class Deletion {
+  /** Shards apply a commit in one go, so a larger component is left to a {@link LargeSweep}. */
+  static final int RECORDS_MAX = 20_000;
+
   /** A component that is changed or read this often in a row is left alone. */
-  private static final int CONFLICTS_MAX = 4;
+  static final int CONFLICTS_MAX = 4;
 
   private final BranchAccess branch;
   private final long old;
@@ -75,7 +80,8 @@ final class Deletion {
   private List<Candidate> judge(
       View snapshot, Findings findings, List<Candidate> condemned, List<ByteString> keys) {
     List<Candidate> judged = condemned.stream().map(each -> findings.candidate(each.id)).toList();
-    findings.read(judged, version -> keys.add(version.getKey()));
+    findings.read(
+        judged, 3L * RECORDS_MAX, version -> keys.add(Records.detached(version).getKey()));
     findings.readFlagsOf(Findings.outsideTargets(judged));
     Youth.spare(branch, snapshot, judged, old);
     for (Candidate candidate : judged) {
@@ -101,17 +107,22 @@ final class Deletion {
 
   private static List<Version> removal(Findings findings, List<ByteString> keys) {
     List<Version> writes = new ArrayList<>(keys.size());
-    for (ByteString key : keys) {
-      Part part = Keys.part(key);
-      if (part == Part.PARDON || !findings.candidate(Keys.entity(key)).isDoomed()) {
-        continue;
-      }
-      writes.add(
-          part == Part.CONDEMNED ? Records.of(key, Condemned.SWEPT) : Records.tombstone(key));
-      if (part == Part.OUT && !findings.candidate(Keys.link(key).getTarget()).isDoomed()) {
-        writes.add(Records.tombstone(Keys.mirrorOf(key)));
-      }
-    }
+    Predicate<String> doomed = id -> findings.candidate(id).isDoomed();
+    keys.stream()
+        .filter(key -> doomed.test(Keys.entity(key)))
+        .forEach(key -> remove(key, doomed, writes::add));
     return writes;
+  }
+
+  /** What the commit writes for one record of a doomed entity. */
+  static void remove(ByteString key, Predicate<String> doomed, Consumer<Version> writes) {
+    Part part = Keys.part(key);
+    if (part != Part.PARDON) {
+      writes.accept(
+          part == Part.CONDEMNED ? Records.of(key, Condemned.SWEPT) : Records.tombstone(key));
+    }
+    if (part == Part.OUT && !doomed.test(Keys.link(key).getTarget())) {
+      writes.accept(Records.tombstone(Keys.mirrorOf(key)));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.branchgraph.core.collector.sweep;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -8,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.branchgraph.core.collector.sweep.Candidate.State;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
@@ -45,9 +48,34 @@ final class Findings {
     return records;
   }
 
-  /** Reads the entities, and dooms those that exist. Their live records go to the visitor. */
-  void read(List<Candidate> unread, Consumer<Version> visitor) {
+  /**
+   * Reads the entities, and dooms those that exist. Their live records go to the visitor. Once it
+   * has so many records in all, it reads no further pages of them.
+   */
+  void read(List<Candidate> unread, long recordsMax, Consumer<Version> visitor) {
+    read(
+        unread,
+        (version, index) -> {
+          noteLink(unread.get(index), version.getKey());
+          visitor.accept(version);
+        },
+        index -> {
+          if (records >= recordsMax) {
+            unread.get(index).state = State.LARGE;
+          }
+          return records < recordsMax;
+        });
+  }
+
+  /** As the other, for entities of any size: it keeps nothing of their links. */
+  void stream(List<Candidate> unread, ObjIntConsumer<Version> visitor) {
+    read(unread, visitor, index -> true);
+  }
+
+  private void read(List<Candidate> unread, ObjIntConsumer<Version> visitor, IntPredicate goOn) {
     unread.forEach(candidate -> candidate.state = State.ABSENT);
+    // One that is absent takes memory too.
+    records += unread.size();
     branch
         .reading()
         .live(
@@ -55,8 +83,9 @@ final class Findings {
             Lists.transform(unread, candidate -> everythingOn(candidate.id)),
             (version, index) -> {
               note(unread.get(index), version);
-              visitor.accept(version);
-            });
+              visitor.accept(version, index);
+            },
+            goOn);
   }
 
   /** Reads whether their incoming links are flagged, and nothing else: they may be hubs. */
@@ -78,14 +107,20 @@ final class Findings {
         .toList();
   }
 
+  private void noteLink(Candidate candidate, ByteString key) {
+    switch (Keys.part(key)) {
+      case OUT -> candidate.targets.add(candidate(Keys.link(key).getTarget()));
+      case IN -> candidate.sources.add(candidate(Keys.link(key).getSource()));
+      default -> {}
+    }
+  }
+
   private void note(Candidate candidate, Version version) {
     records++;
     candidate.records++;
     switch (Keys.part(version.getKey())) {
       case HEADER -> candidate.state = candidate.id.equals(Keys.ROOT) ? State.KEPT : State.DOOMED;
       case PROP -> candidate.state = Keys.isKept(version.getKey()) ? State.KEPT : candidate.state;
-      case OUT -> candidate.targets.add(candidate(Keys.link(version.getKey()).getTarget()));
-      case IN -> candidate.sources.add(candidate(Keys.link(version.getKey()).getSource()));
       case SOURCES_CONDEMNED -> candidate.sourcesCondemnedAt = version.getStamp();
       case CONDEMNED ->
           candidate.condemnedAt =

@@ -2,8 +2,9 @@ package org.branchgraph.core.collector.sweep;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,8 +24,8 @@ final class Flags {
 
   private final BranchAccess branch;
 
-  /** The flags of deferred garbage, which stay for a later pass. */
-  private final Set<ByteString> standing = new HashSet<>();
+  /** The hashes of the flags of deferred garbage, which stay for a later pass. */
+  private final LongSet standing = new LongOpenHashSet();
 
   Flags(BranchAccess branch) {
     this.branch = branch;
@@ -36,13 +37,21 @@ final class Flags {
    */
   void condemn(Findings findings, List<Candidate> doomed) {
     findings.readFlagsOf(Findings.outsideTargets(doomed));
+    flagEntities(doomed);
+    flagTargets(targetsOf(doomed));
+  }
+
+  void flagEntities(List<Candidate> doomed) {
     List<Candidate> unflagged = doomed.stream().filter(each -> each.condemnedAt == 0).toList();
     for (List<Candidate> some : Lists.partition(unflagged, PER_COMMIT)) {
       long stamp = branch.write(Lists.transform(some, each -> flag(Keys.condemned(each.id))));
       some.forEach(each -> each.condemnedAt = stamp);
     }
-    List<Candidate> targets =
-        targetsOf(doomed).filter(each -> each.sourcesCondemnedAt == 0).distinct().toList();
+  }
+
+  /** Flags their incoming links. */
+  void flagTargets(Stream<Candidate> all) {
+    List<Candidate> targets = all.filter(each -> each.sourcesCondemnedAt == 0).distinct().toList();
     for (List<Candidate> some : Lists.partition(targets, PER_COMMIT)) {
       long stamp =
           branch.write(Lists.transform(some, each -> flag(Keys.sourcesCondemned(each.id))));
@@ -51,7 +60,7 @@ final class Flags {
   }
 
   void leaveStanding(List<Candidate> deferred) {
-    standing.addAll(flagsFor(deferred));
+    flagsFor(deferred).forEach(key -> standing.add(hash(key)));
   }
 
   /** Lifts what is left of the flags that condemning these entities took. */
@@ -68,7 +77,7 @@ final class Flags {
   }
 
   private void lift(List<ByteString> flags) {
-    List<ByteString> keys = flags.stream().filter(key -> !standing.contains(key)).toList();
+    List<ByteString> keys = flags.stream().filter(key -> !standing.contains(hash(key))).toList();
     if (keys.isEmpty()) {
       return;
     }
@@ -100,6 +109,10 @@ final class Flags {
 
   private static Stream<Candidate> targetsOf(List<Candidate> sources) {
     return sources.stream().flatMap(source -> source.targets.stream());
+  }
+
+  private static long hash(ByteString key) {
+    return Keys.wideHash(key.toByteArray(), 0, key.size());
   }
 
   private static Version flag(ByteString key) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.collector.sweep.Candidate.State;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,8 @@ final class Survey {
       if (batch.isEmpty()) {
         break;
       }
-      findings.read(List.copyOf(batch), version -> {});
+      findings.read(List.copyOf(batch), recordsMax, version -> {});
+      batch.removeIf(candidate -> candidate.state == State.LARGE);
       widen(batch);
     }
     return Component.among(findings.candidates());
@@ -72,15 +72,6 @@ final class Survey {
         batch.add(next);
       }
     }
-  }
-
-  /** Where the survey would have gone on, had it had room. */
-  @Nullable String nextUnread() {
-    return Stream.concat(upstream.stream(), downstream.stream())
-        .filter(candidate -> candidate.state == State.UNREAD)
-        .map(candidate -> candidate.id)
-        .findFirst()
-        .orElse(null);
   }
 
   private void widen(Collection<Candidate> read) {

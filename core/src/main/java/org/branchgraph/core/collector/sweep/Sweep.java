@@ -1,18 +1,21 @@
 package org.branchgraph.core.collector.sweep;
 
-import static java.util.Comparator.comparingLong;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Iterators;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
@@ -21,6 +24,7 @@ import org.branchgraph.core.transaction.Gateway;
 /** One pass's sweep of one branch, in rounds of bounded size. */
 public final class Sweep {
   private static final int RECORDS_PER_COMMIT = 1000;
+  private static final int ROUND_RECORDS_MAX = 200_000;
   private static final int COMMITS_AT_ONCE = 3;
   private static final int SMALL_SURVEYS_IN_MEMORY = 64;
 
@@ -28,11 +32,23 @@ public final class Sweep {
    * What all of a pass's sweeps have in common.
    *
    * @param old versions above this stamp are young
-   * @param recordsMax the most records to hold in memory, and so to remove in one commit
-   * @param largeRounds lets one sweep at a time come near that many
+   * @param bytes the memory that they may use
+   * @param largeRounds lets one sweep at a time come near that much
    * @param pass takes the counts
    */
-  public record Terms(long old, long recordsMax, Gate largeRounds, Pass.Builder pass) {}
+  public record Terms(long old, long bytes, Gate largeRounds, Pass.Builder pass) {
+    /** A record is held as a link of the survey, as a write, and in the entries that carry it. */
+    private static final int BYTES_PER_RECORD = 600;
+
+    long recordsMax() {
+      return bytes / BYTES_PER_RECORD;
+    }
+
+    /** The rest is for its arrays to grow into. */
+    long largeBytes() {
+      return Math.min(bytes / 2, Integer.MAX_VALUE / 2);
+    }
+  }
 
   private final BranchAccess branch;
   private final Advice advice;
@@ -43,8 +59,11 @@ public final class Sweep {
   private final Flags flags;
   private boolean metEndlessCycle;
 
-  /** Garbage that a round has dealt with and left in place; no later one starts from it. */
-  private final Set<String> counted = new HashSet<>();
+  /** The hashes of garbage that a round has dealt with; no later one starts from it. */
+  private final LongSet counted = new LongOpenHashSet();
+
+  /** Its flags are too many to tell from those that should be lifted. */
+  private boolean deferredLarge;
 
   /**
    * @param fence tries to fence the branch at a stamp, and returns the stamp that it reached
@@ -67,76 +86,126 @@ public final class Sweep {
   }
 
   public void run() {
-    Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !counted.contains(id));
+    Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !counted.contains(hash(id)));
     while (seeds.hasNext()) {
       Survey survey = new Survey(branch, advice::unmarkedOf);
       long small = terms.recordsMax() / SMALL_SURVEYS_IN_MEMORY;
       List<Component> components = survey.explore(seeds, small, small);
-      if (survey.nextUnread() == null && !seeds.hasNext()) {
+      if (!seeds.hasNext() && tooLarge(survey, components).isEmpty()) {
         sweep(survey.findings(), components);
       } else {
         terms.largeRounds().pass(() -> largeRound(survey, seeds));
       }
     }
-    Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
-        .forEachRemaining(flags::liftFrom);
+    if (!deferredLarge) {
+      Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
+          .forEachRemaining(flags::liftFrom);
+    }
   }
 
-  /** Sweeps the components that fit in memory, and then slices the largest that does not. */
+  /** Sweeps the components that fit in a commit, and then the others. */
   private Done largeRound(Survey survey, Iterator<String> seeds) {
-    Map<Boolean, List<Component>> byCompleteness =
-        survey.explore(seeds, terms.recordsMax() / 8, terms.recordsMax()).stream()
-            .collect(partitioningBy(Component::isComplete));
-    sweep(survey.findings(), byCompleteness.getOrDefault(true, List.of()));
-    byCompleteness.getOrDefault(false, List.of()).stream()
-        .max(comparingLong(Component::records))
-        .map(largest -> largest.members().getFirst().id)
-        .filter(unused -> !metEndlessCycle)
-        .ifPresent(this::slice);
+    long recordsMax = Math.min(terms.recordsMax(), ROUND_RECORDS_MAX);
+    List<Component> components = survey.explore(seeds, recordsMax / 4, recordsMax);
+    List<String> large = tooLarge(survey, components);
+    sweep(survey.findings(), components.stream().filter(Sweep::fitsCommit).toList());
+    slice(large);
     return Done.DONE;
   }
 
+  private static boolean fitsCommit(Component component) {
+    return component.isComplete() && component.records() <= Deletion.RECORDS_MAX;
+  }
+
+  /** Where a large survey has to start. The more ids it has of a chain, the fewer round trips. */
+  private static List<String> tooLarge(Survey survey, List<Component> components) {
+    return Stream.concat(
+            survey.findings().candidates().stream()
+                .filter(each -> each.state == Candidate.State.LARGE),
+            components.stream()
+                .filter(each -> !fitsCommit(each))
+                .flatMap(each -> each.members().stream()))
+        .map(each -> each.id)
+        .toList();
+  }
+
   /**
-   * Walks upstream from the entity to where its component begins, and removes it from there on, as
-   * much at a time as fits. A walk that comes back to a landmark, which it moves on at doubling
-   * distances, is going round a cycle that does not fit.
+   * Removes the entities' components at once if their ids fit in memory. Otherwise it walks
+   * upstream to where one begins, and removes it from there on, as much at a time as fits. A walk
+   * that comes back to a landmark, which it moves on at doubling distances, is going round a cycle.
    */
-  private void slice(String start) {
+  private void slice(List<String> members) {
     String landmark = null;
     int steps = 0;
-    for (String member = start; member != null && !metEndlessCycle; ) {
-      Survey survey = new Survey(branch, advice::unmarkedOf);
-      List<Component> part = survey.explore(List.of(member).iterator(), 1, terms.recordsMax());
-      List<Candidate> members = Component.membersOf(part);
-      if (sweep(survey.findings(), part) > 0) {
+    for (List<String> starts = members; !starts.isEmpty() && !metEndlessCycle; ) {
+      LargeSurvey survey = new LargeSurvey(branch, advice, terms.largeBytes());
+      survey.explore(starts, steps == 0);
+      String next = survey.sourceLeftOut();
+      if (next == null) {
+        next = survey.targetLeftOut();
+      }
+      boolean anyDoomed = !survey.doomed().isEmpty();
+      boolean removed = anyDoomed && sweep(survey);
+      if (next == null || (!removed && (anyDoomed || survey.sourceLeftOut() == null))) {
+        survey.members().forEach(id -> counted.add(hash(id)));
+        return;
+      } else if (removed) {
         landmark = null;
         steps = 0;
-      } else if (members.stream().anyMatch(Candidate::isDoomed)) {
-        return;
-      } else if (landmark != null && survey.findings().candidate(landmark).records > 0) {
-        reportEndlessCycle(member);
-      } else if (Integer.bitCount(++steps) == 1) {
-        landmark = member;
+      } else if (landmark != null && survey.has(landmark)) {
+        reportEndlessCycle(next);
+      } else if (Integer.bitCount(steps++) == 1) {
+        landmark = starts.getFirst();
       }
-      member = survey.nextUnread();
+      starts = List.of(next);
     }
+  }
+
+  /** Returns whether any entity went. */
+  private boolean sweep(LargeSurvey survey) {
+    BitSet doomed = survey.doomed();
+
+    LargeSweep sweep = new LargeSweep(branch, flags, survey, terms.old());
+    long flagged = sweep.condemn();
+    long fenced = fence.applyAsLong(flagged);
+    if (fenced < flagged) {
+      int condemned = doomed.cardinality();
+      sweep.spareUnfenced(fenced);
+      pass.setDeferred(pass.getDeferred() + condemned - doomed.cardinality());
+      deferredLarge = true;
+    }
+    BitSet rescued = (BitSet) doomed.clone();
+    sweep.delete(fenced);
+    rescued.andNot(doomed);
+    pass.setCollected(pass.getCollected() + doomed.cardinality());
+    pass.setRescued(pass.getRescued() + rescued.cardinality());
+    Iterators.partition(survey.ids(rescued).iterator(), RECORDS_PER_COMMIT)
+        .forEachRemaining(flags::liftFrom);
+    Iterators.partition(survey.ids(doomed).iterator(), RECORDS_PER_COMMIT)
+        .forEachRemaining(removals);
+    return !doomed.isEmpty();
+  }
+
+  private static long hash(String id) {
+    byte[] bytes = id.getBytes(UTF_8);
+    return Keys.wideHash(bytes, 0, bytes.length);
   }
 
   private void reportEndlessCycle(String member) {
     metEndlessCycle = true;
     pass.setProblem(
-        "the garbage around '%s' on branch '%s' has a cycle of over %d records; %s"
-            .formatted(member, branch.name(), terms.recordsMax(), "give the nodes larger heaps"));
+        "the garbage around '%s' on branch '%s' has a cycle whose ids take over %d MiB; %s"
+            .formatted(
+                member, branch.name(), terms.largeBytes() >> 20, "give the nodes larger heaps"));
   }
 
-  /** Returns how many entities went. */
-  private long sweep(Findings findings, List<Component> surveyed) {
+  private void sweep(Findings findings, List<Component> surveyed) {
     List<Candidate> members = Component.membersOf(surveyed);
     Findings.spareLinked(members);
     List<Component> components = Component.among(members);
     List<Candidate> doomed = Component.membersOf(components);
     if (doomed.isEmpty()) {
-      return 0;
+      return;
     }
     flags.condemn(findings, doomed);
     long fenced =
@@ -145,18 +214,18 @@ public final class Sweep {
     Map<Boolean, List<Component>> byReadiness =
         components.stream().collect(partitioningBy(each -> each.flaggedSince() <= fenced));
     defer(Component.membersOf(byReadiness.getOrDefault(false, List.of())));
-    return delete(findings, byReadiness.getOrDefault(true, List.of()), fenced);
+    delete(findings, byReadiness.getOrDefault(true, List.of()), fenced);
   }
 
   private void defer(List<Candidate> deferred) {
     flags.leaveStanding(deferred);
-    long newly = deferred.stream().filter(each -> counted.add(each.id)).count();
+    long newly = deferred.stream().filter(each -> counted.add(hash(each.id))).count();
     pass.setDeferred(pass.getDeferred() + newly);
   }
 
-  private long delete(Findings findings, List<Component> components, long fenced) {
+  private void delete(Findings findings, List<Component> components, long fenced) {
     if (components.isEmpty()) {
-      return 0;
+      return;
     }
     Deletion deletion = new Deletion(branch, terms.old(), fenced);
     Parallel.forEach(
@@ -170,8 +239,6 @@ public final class Sweep {
           pass.setCollected(pass.getCollected() + removed.size());
           pass.setRescued(pass.getRescued() + Component.membersOf(batch).size() - removed.size());
         });
-    List<Candidate> condemned = Component.membersOf(components);
-    flags.liftFor(condemned);
-    return condemned.stream().filter(Candidate::isAbsent).count();
+    flags.liftFor(Component.membersOf(components));
   }
 }

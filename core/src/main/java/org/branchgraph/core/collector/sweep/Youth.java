@@ -22,6 +22,8 @@ final class Youth {
 
   private record LostLink(Candidate target, Removal removal) {}
 
+  private static final int LOST_LINKS_AT_ONCE = 10_000;
+
   private Youth() {}
 
   /**
@@ -54,16 +56,27 @@ final class Youth {
                 String source = Keys.link(version.getKey()).getSource();
                 lost.add(
                     new LostLink(candidates.get(index), new Removal(source, version.getStamp())));
+                if (lost.size() == LOST_LINKS_AT_ONCE) {
+                  spareUnlinked(branch, layer, lost, old);
+                }
               } else if (!part.isCollectors()) {
                 candidates.get(index).state = Candidate.State.KEPT;
               }
             });
+    spareUnlinked(branch, layer, lost, old);
+  }
+
+  /** Empties the list. */
+  private static void spareUnlinked(
+      BranchAccess branch, Layer layer, List<LostLink> lost, long old) {
+    lost.removeIf(link -> !link.target().isDoomed());
     Set<Removal> swept = sweeps(branch, layer, lost, old);
     for (LostLink link : lost) {
       if (!swept.contains(link.removal())) {
         link.target().state = Candidate.State.KEPT;
       }
     }
+    lost.clear();
   }
 
   /** A link that went in the very commit that swept its source was removed by no user. */

@@ -1,0 +1,81 @@
+package org.branchgraph.core.graph;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Prop;
+import org.branchgraph.core.net.Protos;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds an entity's live records, in key order, without keeping its props: they go to a visitor, in
+ * no particular order. So it can take an entity that is larger than memory.
+ */
+public final class Body {
+  private final Consumer<Prop> visitor;
+
+  /** The header's props that no record has replaced so far. */
+  private final Map<String, Prop> created = new LinkedHashMap<>();
+
+  private final EntityState.Builder rest = EntityState.newBuilder();
+  private boolean exists;
+  private long propBytes;
+  private long propCount;
+
+  public Body(Consumer<Prop> visitor) {
+    this.visitor = visitor;
+  }
+
+  /** Returns false for a record that removes a prop which the entity would not have anyway. */
+  public boolean add(Version record) {
+    switch (Keys.part(record.getKey())) {
+      case HEADER -> {
+        Header header = Protos.parse(Header.parser(), record.getValue());
+        header.getPropsList().forEach(prop -> created.put(prop.getName(), prop));
+        rest.setType(header.getType());
+        exists = true;
+      }
+      case PROP -> {
+        return addProp(record);
+      }
+      case CONTENT -> {
+        ContentRef content = Protos.parse(ContentRef.parser(), record.getValue());
+        rest.setContentSize(content.getSize()).setContentHash(content.getHash());
+      }
+      default -> {}
+    }
+    return true;
+  }
+
+  private boolean addProp(Version record) {
+    if (Keys.isKept(record.getKey())) {
+      rest.setKept(true);
+      return true;
+    }
+    Prop prop = Records.prop(record);
+    boolean replaces = created.remove(prop.getName()) != null;
+    if (!record.getValue().isEmpty()) {
+      visit(prop);
+    }
+    return replaces || !record.getValue().isEmpty();
+  }
+
+  /** Visits the remaining props, and returns all but the props; null if there is no such entity. */
+  public EntityState.@Nullable Builder finish() {
+    created.values().forEach(this::visit);
+    created.clear();
+    return exists ? rest : null;
+  }
+
+  /** Of the props visited so far. */
+  public PropsSize size() {
+    return new PropsSize(propBytes, propCount);
+  }
+
+  private void visit(Prop prop) {
+    propBytes += PropsSize.bytesOf(prop);
+    propCount++;
+    visitor.accept(prop);
+  }
+}
