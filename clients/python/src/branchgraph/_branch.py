@@ -175,14 +175,18 @@ class Branch:
         prefer: Literal["source", "target"] | None = None,
         dry_run: bool = False,
         from_fork_point: bool = False,
+        allow_unrelated: bool = False,
     ) -> MergeResult:
         """Merges this branch's changes into another, in one commit.
 
         Raises MergeConflict, and changes nothing, if there are conflicts and no side is preferred.
         `from_fork_point` is for a merge that was refused because its base is no longer stored.
+        `allow_unrelated` takes an empty base if the two have no common history.
         """
         into = self._other(target)
-        result = _compare.merge(self._nodes, self._ref, into._ref, prefer, dry_run, from_fork_point)
+        result = _compare.merge(
+            self._nodes, self._ref, into._ref, prefer, dry_run, from_fork_point, allow_unrelated
+        )
         into._route.committed(result.stamp or 0)
         return result
 

@@ -150,7 +150,13 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
 
 
 def merge(
-    nodes: Nodes, source: str, target: str, prefer: str | None, dry_run: bool, from_fork_point: bool
+    nodes: Nodes,
+    source: str,
+    target: str,
+    prefer: str | None,
+    dry_run: bool,
+    from_fork_point: bool,
+    allow_unrelated: bool,
 ) -> MergeResult:
     if prefer not in (None, "source", "target"):
         raise _values.refusal("prefer", prefer, "'source' or 'target'")
@@ -160,6 +166,7 @@ def merge(
         prefer=_SIDES[prefer],
         dry_run=bool(dry_run),
         from_fork_point=bool(from_fork_point),
+        allow_unrelated=bool(allow_unrelated),
         request_id=secrets.randbits(64),
     )
     reply = _see_through(nodes, request)

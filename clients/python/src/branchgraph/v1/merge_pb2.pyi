@@ -36,9 +36,10 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["dry_run", "from_fork_point", "piece_records", "prefer", "request_id", "source", "target"]
+    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "piece_records", "prefer", "request_id", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
+    ALLOW_UNRELATED_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     FROM_FORK_POINT_FIELD_NUMBER: _ClassVar[int]
     NEITHER: MergeRequest.Side
@@ -49,6 +50,7 @@ class MergeRequest(_message.Message):
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     TARGET: MergeRequest.Side
     TARGET_FIELD_NUMBER: _ClassVar[int]
+    allow_unrelated: bool
     dry_run: bool
     from_fork_point: bool
     piece_records: int
@@ -56,7 +58,7 @@ class MergeRequest(_message.Message):
     request_id: int
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ...) -> None: ...
 
 class MergeResult(_message.Message):
     __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "stamp"]

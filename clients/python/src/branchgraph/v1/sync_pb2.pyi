@@ -62,11 +62,40 @@ class CutRequest(_message.Message):
     pieces: _containers.RepeatedCompositeFieldContainer[CutRequest.Piece]
     def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
 
+class Descent(_message.Message):
+    __slots__ = ["ancestors", "merges_unknown_until", "own"]
+    class Segment(_message.Message):
+        __slots__ = ["after", "branch", "cluster"]
+        AFTER_FIELD_NUMBER: _ClassVar[int]
+        BRANCH_FIELD_NUMBER: _ClassVar[int]
+        CLUSTER_FIELD_NUMBER: _ClassVar[int]
+        after: int
+        branch: int
+        cluster: int
+        def __init__(self, cluster: _Optional[int] = ..., branch: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
+    ANCESTORS_FIELD_NUMBER: _ClassVar[int]
+    MERGES_UNKNOWN_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    OWN_FIELD_NUMBER: _ClassVar[int]
+    ancestors: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
+    merges_unknown_until: int
+    own: _containers.RepeatedCompositeFieldContainer[Descent.Segment]
+    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ...) -> None: ...
+
 class ForgetPartnerRequest(_message.Message):
     __slots__ = ["id"]
     ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class GlobalSnapshot(_message.Message):
+    __slots__ = ["branch", "cluster", "stamp"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    branch: int
+    cluster: int
+    stamp: int
+    def __init__(self, branch: _Optional[int] = ..., stamp: _Optional[int] = ..., cluster: _Optional[int] = ...) -> None: ...
 
 class HeldBranch(_message.Message):
     __slots__ = ["branch", "name", "published"]
@@ -79,20 +108,69 @@ class HeldBranch(_message.Message):
     def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Holdings(_message.Message):
-    __slots__ = ["branches", "cluster", "origin", "unfinished"]
+    __slots__ = ["bases", "branches", "cluster", "origin", "unfinished"]
+    BASES_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     UNFINISHED_FIELD_NUMBER: _ClassVar[int]
+    bases: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
     branches: _containers.RepeatedCompositeFieldContainer[HeldBranch]
     cluster: int
     origin: str
     unfinished: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
-    def __init__(self, cluster: _Optional[int] = ..., origin: _Optional[str] = ..., branches: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unfinished: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
+    def __init__(self, cluster: _Optional[int] = ..., origin: _Optional[str] = ..., branches: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unfinished: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ...) -> None: ...
 
 class ListPartnersRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
+
+class Manifest(_message.Message):
+    __slots__ = ["branches", "stamp"]
+    class Base(_message.Message):
+        __slots__ = ["merged_at", "source", "stamp"]
+        MERGED_AT_FIELD_NUMBER: _ClassVar[int]
+        SOURCE_FIELD_NUMBER: _ClassVar[int]
+        STAMP_FIELD_NUMBER: _ClassVar[int]
+        merged_at: int
+        source: SourceBranch
+        stamp: int
+        def __init__(self, source: _Optional[_Union[SourceBranch, _Mapping]] = ..., stamp: _Optional[int] = ..., merged_at: _Optional[int] = ...) -> None: ...
+    class Entry(_message.Message):
+        __slots__ = ["bases", "branch", "expires_at", "mirror_of", "name", "origin", "pins", "stamp", "writers"]
+        BASES_FIELD_NUMBER: _ClassVar[int]
+        BRANCH_FIELD_NUMBER: _ClassVar[int]
+        EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+        MIRROR_OF_FIELD_NUMBER: _ClassVar[int]
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        ORIGIN_FIELD_NUMBER: _ClassVar[int]
+        PINS_FIELD_NUMBER: _ClassVar[int]
+        STAMP_FIELD_NUMBER: _ClassVar[int]
+        WRITERS_FIELD_NUMBER: _ClassVar[int]
+        bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
+        branch: SourceBranch
+        expires_at: int
+        mirror_of: SourceBranch
+        name: str
+        origin: str
+        pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
+        stamp: int
+        writers: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ...) -> None: ...
+    class Pin(_message.Message):
+        __slots__ = ["holder", "key", "stamp"]
+        HOLDER_FIELD_NUMBER: _ClassVar[int]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        STAMP_FIELD_NUMBER: _ClassVar[int]
+        holder: SourceBranch
+        key: str
+        stamp: int
+        def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ...) -> None: ...
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
+    stamp: int
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ["name"]
@@ -120,14 +198,16 @@ class PartnerList(_message.Message):
     def __init__(self, partners: _Optional[_Iterable[_Union[PartnerList.Partner, _Mapping]]] = ...) -> None: ...
 
 class PlanRequest(_message.Message):
-    __slots__ = ["branches", "holdings", "since"]
+    __slots__ = ["backup", "branches", "holdings", "since"]
+    BACKUP_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     HOLDINGS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
+    backup: bool
     branches: _containers.RepeatedScalarFieldContainer[str]
     holdings: Holdings
     since: int
-    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ...) -> None: ...
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ..., backup: bool = ...) -> None: ...
 
 class Released(_message.Message):
     __slots__ = ["pins"]
@@ -135,19 +215,39 @@ class Released(_message.Message):
     pins: int
     def __init__(self, pins: _Optional[int] = ...) -> None: ...
 
+class RestoreRequest(_message.Message):
+    __slots__ = ["manifests", "origin"]
+    MANIFESTS_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    manifests: _containers.RepeatedCompositeFieldContainer[Manifest]
+    origin: str
+    def __init__(self, origin: _Optional[str] = ..., manifests: _Optional[_Iterable[_Union[Manifest, _Mapping]]] = ...) -> None: ...
+
+class RestoreResult(_message.Message):
+    __slots__ = ["branches", "lost_tags"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    LOST_TAGS_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedCompositeFieldContainer[_compare_pb2.NamedSnapshot]
+    lost_tags: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "branch", "name", "stops"]
+    __slots__ = ["base", "base_stamp", "branch", "descent", "name", "predecessors", "stops"]
     BASE_FIELD_NUMBER: _ClassVar[int]
     BASE_STAMP_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
+    DESCENT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    PREDECESSORS_FIELD_NUMBER: _ClassVar[int]
     STOPS_FIELD_NUMBER: _ClassVar[int]
     base: SourceBranch
     base_stamp: int
     branch: SourceBranch
+    descent: Descent
     name: str
+    predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]
@@ -190,17 +290,19 @@ class SourceBranch(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
 
 class SyncPlan(_message.Message):
-    __slots__ = ["goals", "waves"]
+    __slots__ = ["goals", "manifest", "waves"]
     class Wave(_message.Message):
         __slots__ = ["runs"]
         RUNS_FIELD_NUMBER: _ClassVar[int]
         runs: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
         def __init__(self, runs: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
     GOALS_FIELD_NUMBER: _ClassVar[int]
+    MANIFEST_FIELD_NUMBER: _ClassVar[int]
     WAVES_FIELD_NUMBER: _ClassVar[int]
     goals: _containers.RepeatedCompositeFieldContainer[_compare_pb2.NamedSnapshot]
+    manifest: Manifest
     waves: _containers.RepeatedCompositeFieldContainer[SyncPlan.Wave]
-    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ...) -> None: ...
+    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ...) -> None: ...
 
 class SyncProgress(_message.Message):
     __slots__ = ["incoming", "mirrors"]

@@ -10,7 +10,11 @@ import picocli.CommandLine.Option;
 
 @Command(name = "backup", description = "Write branches, all at one stamp, as files for `restore`.")
 final class BackupCommand extends BulkCommand {
-  @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder.")
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "A new or empty folder.")
   private Path folder;
 
   @Option(
@@ -35,7 +39,9 @@ final class BackupCommand extends BulkCommand {
 
   private Pump.Result export(Database db, BackupFolder backup, Transfer transfer) {
     Pump pump = new Pump(db::call, Transfer.workers());
-    Pump.Result written = pump.export(folder, branches, since, 0, transfer::progress);
+    Pump.Backup made = pump.backup(folder, branches, since, transfer::progress);
+    backup.write(made.manifest());
+    Pump.Result written = made.written();
     if (branches.equals(BranchOption.ALL)) {
       backup.list(written.branches());
     }

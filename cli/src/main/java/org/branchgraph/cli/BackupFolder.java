@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -18,6 +19,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.api.NamedSnapshot;
 
 /**
@@ -26,28 +30,61 @@ import org.branchgraph.api.NamedSnapshot;
  */
 record BackupFolder(Path path) {
   private static final String UNFINISHED = "unfinished";
+  private static final String MANIFEST = "manifest";
   private static final String CONTENTS = "branches.json";
 
   /** All branches that there were at a stamp. */
   record Contents(long stamp, Set<String> branches) {}
 
   <T> T fill(Supplier<T> backup) throws IOException {
-    boolean wasUnfinished = Files.exists(mark());
     Files.createDirectories(path);
-    Files.writeString(mark(), "This backup has not finished.\n", CREATE, WRITE, SYNC);
+    if (holdsBackup() || holdsChunks()) {
+      throw new Failure(
+          "%s holds %s already; give --out a new folder, or delete that one"
+              .formatted(
+                  path, Files.exists(mark()) ? "an unfinished backup" : "a backup or an export"));
+    }
+    Files.writeString(mark(), "This backup has not finished.\n", CREATE_NEW, WRITE, SYNC);
     sync();
-    long files = countFiles();
     T result;
     try {
       result = backup.get();
     } catch (RuntimeException e) {
-      if (!wasUnfinished && countFiles() == files) {
+      if (!holdsChunks()) {
         unmark();
       }
       throw e;
     }
     unmark();
     return result;
+  }
+
+  boolean holdsBackup() {
+    return Stream.of(UNFINISHED, MANIFEST, CONTENTS).map(path::resolve).anyMatch(Files::exists);
+  }
+
+  /** With gzip, whose checksum shows damage. */
+  void write(Manifest manifest) {
+    try (var out =
+        new GZIPOutputStream(
+            Files.newOutputStream(path.resolve(MANIFEST), CREATE_NEW, WRITE, SYNC))) {
+      manifest.writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Empty for an export, and for a backup in chunk format 1. */
+  Optional<Manifest> manifest() {
+    Path file = path.resolve(MANIFEST);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      return Optional.of(Manifest.parseFrom(in.readAllBytes()));
+    } catch (IOException e) {
+      throw new Failure(file + " is damaged (" + e.getMessage() + "); copy it again");
+    }
   }
 
   void requireFinished() {
@@ -89,9 +126,9 @@ record BackupFolder(Path path) {
     sync();
   }
 
-  private long countFiles() throws IOException {
+  private boolean holdsChunks() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      return files.count();
+      return files.anyMatch(file -> file.toString().endsWith(".chunk"));
     }
   }
 

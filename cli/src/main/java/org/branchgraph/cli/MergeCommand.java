@@ -51,6 +51,11 @@ final class MergeCommand implements Callable<Integer> {
       description = "Take the fork point as the base, if the true one is refused.")
   private boolean fromForkPoint;
 
+  @Option(
+      names = "--allow-unrelated",
+      description = "Take an empty base if the two have no common history.")
+  private boolean allowUnrelated;
+
   @Mixin private ClientOptions client;
   @Mixin private Output output;
 
@@ -63,6 +68,7 @@ final class MergeCommand implements Callable<Integer> {
             .setPrefer(side())
             .setDryRun(dryRun)
             .setFromForkPoint(fromForkPoint)
+            .setAllowUnrelated(allowUnrelated)
             .setRequestId(new SecureRandom().nextLong())
             .build();
     try (Database db = client.connect()) {

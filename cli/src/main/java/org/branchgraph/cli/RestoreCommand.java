@@ -4,6 +4,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Origins;
+import org.branchgraph.api.RestoreResult;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
@@ -14,9 +17,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Load backups into a new cluster, as writable branches.")
 final class RestoreCommand extends BulkCommand {
-  /** The branches are mirrors under this name until all of them are in. */
-  private static final String STAGE = "restoring";
-
   @Parameters(
       arity = "1..*",
       paramLabel = "DIR",
@@ -31,8 +31,10 @@ final class RestoreCommand extends BulkCommand {
   @Override
   void run(Database db) {
     requireEmpty(db.branch("main"));
+    List<Manifest> manifests =
+        folders.stream().flatMap(folder -> new BackupFolder(folder).manifest().stream()).toList();
     Transfer transfer = new Transfer(output);
-    Partner cluster = new Partner(db::call, STAGE);
+    Partner cluster = new Partner(db::call, Origins.RESTORING);
     Partner.Applied applied = cluster.applyFiles(folders, Transfer.workers(), transfer::progress);
     if (!applied.unpublished().isEmpty()) {
       throw new Failure(
@@ -43,7 +45,14 @@ final class RestoreCommand extends BulkCommand {
         .flatMap(folder -> new BackupFolder(folder).contents().stream())
         .max(Comparator.comparingLong(BackupFolder.Contents::stamp))
         .ifPresent(last -> dropDeleted(db, cluster, last));
-    transfer.report("Restored", applied.moved(), cluster.restore());
+    RestoreResult restored = cluster.restore(manifests);
+    if (manifests.isEmpty()) {
+      output.progress("These files have no manifest, so no tags, protection or times to live.");
+    }
+    for (String tag : restored.getLostTagsList()) {
+      output.progress("The tag " + tag + " is left out: none of these backups has its snapshot.");
+    }
+    transfer.report("Restored", applied.moved(), restored.getBranchesList());
   }
 
   /** An earlier backup has branches that were deleted before the last. */
@@ -52,7 +61,7 @@ final class RestoreCommand extends BulkCommand {
       if (!held.getName().isEmpty()
           && !last.branches().contains(held.getName())
           && held.getPublishedList().getLast() < last.stamp()) {
-        db.deleteBranch(STAGE + "/" + held.getName());
+        db.deleteBranch(Origins.RESTORING + "/" + held.getName());
       }
     }
   }

@@ -90,6 +90,8 @@ final class SyncCommand extends BulkCommand {
       throw new Failure("--since goes with --export; a partner knows by itself what it lacks");
     } else if (!origin.isEmpty() && way.folder != null) {
       throw new Failure("files do not carry the mirrors' name; pass --as with --apply");
+    } else if (way.folder != null && new BackupFolder(way.folder).holdsBackup()) {
+      throw new Failure(way.folder + " holds a backup; export to another folder");
     }
   }
 

@@ -23,6 +23,7 @@ import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
+import org.branchgraph.pump.Pump;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -168,6 +169,57 @@ class SyncCommandsTest {
   }
 
   @Test
+  void backupOfFormatOneRestoresAndRefusesAMergeWhoseBaseItMayLack() throws URISyntaxException {
+    try (LocalCluster fresh = oneNode()) {
+      on(fresh, "restore", Path.of(getClass().getResource("/chunks-format-1").toURI()));
+      assertThat(digest(fresh, "wet")).isEqualTo("3c7f46238f1519e4179ed2798220a2fe");
+      assertThat(Cli.run("merge", "wet", "--into", "main", "--config", fresh.clientConfig()).err())
+          .contains("base of this merge is not known");
+      on(fresh, "branch", "fork", "new", "--from", "main");
+      on(fresh, "put", "root", "seen=1", "--branch", "new");
+      on(fresh, "merge", "new", "--into", "main");
+      on(fresh, "merge", "wet", "--into", "main", "--from-fork-point", "--prefer", "wet");
+      on(fresh, "put", "root", "seen=2", "--branch", "wet");
+      on(fresh, "merge", "wet", "--into", "main", "--prefer", "wet");
+    }
+  }
+
+  @Test
+  void backupsFolderTakesNoSecondBackupAndNoExport() {
+    on(source, "backup", "--out", dir);
+    Path config = source.clientConfig();
+    assertThat(Cli.run("backup", "--config", config, "--out", dir).err())
+        .contains("holds a backup");
+    assertThat(Cli.run("sync", "--config", config, "--export", dir, "--branch", "main").err())
+        .contains("holds a backup");
+  }
+
+  @Test
+  void restoreRefusesABackupThatHasLostTheFilesOfABranch() throws IOException {
+    db.branch("main").fork("mislaid");
+    on(source, "backup", "--out", dir, "--branch", "main", "--branch", "mislaid");
+    try (var files = Files.newDirectoryStream(dir, "*-mislaid-*");
+        LocalCluster fresh = oneNode()) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+      assertThat(Cli.run("restore", "--config", fresh.clientConfig(), dir).err())
+          .contains("'mislaid' are missing");
+    }
+  }
+
+  @Test
+  void mirrorIsMergedIntoAnUnrelatedBranchOnlyWhenAsked() {
+    on(source, "sync", "--to", partner.clientConfig(), "--branch", "main", "--as", "far");
+    on(partner, "branch", "fork", "own", "--from", "main");
+    assertThat(
+            Cli.run("merge", "far/main", "--into", "own", "--config", partner.clientConfig()).err())
+        .contains("no common history");
+    on(partner, "merge", "far/main", "--into", "own", "--allow-unrelated");
+    assertThat(digest(partner, "own")).isEqualTo(digest(source, "main"));
+  }
+
+  @Test
   void branchCalledStarHidesNoOtherFromABackup() {
     db.branch("main").fork("*");
     JsonNode backup = on(source, "backup", "--out", dir);
@@ -182,13 +234,14 @@ class SyncCommandsTest {
     assertThat(typo.exitCode()).isOne();
     new BackupFolder(dir).requireFinished();
 
+    Path cut = dir.resolve("cut");
     Supplier<JsonNode> cutShort =
         () -> {
-          on(source, "sync", "--export", dir, "--branch", "main");
+          new Pump(db::call, Transfer.workers()).export(cut, List.of("main"), 0, 0, moved -> {});
           throw new IllegalStateException("before the other branches");
         };
-    assertThatIllegalStateException().isThrownBy(() -> new BackupFolder(dir).fill(cutShort));
-    assertThat(Cli.run("restore", "--config", partner.clientConfig(), dir).err())
+    assertThatIllegalStateException().isThrownBy(() -> new BackupFolder(cut).fill(cutShort));
+    assertThat(Cli.run("restore", "--config", partner.clientConfig(), cut).err())
         .contains("did not finish");
   }
 

@@ -215,8 +215,13 @@ public final class Branch {
    * side is preferred, nothing changes: the result lists them, and its stamp is 0.
    */
   public MergeResult mergeInto(Branch target, MergeRequest.Side prefer) {
-    var request = MergeRequest.newBuilder().setSource(ref()).setTarget(target.ref());
-    request.setPrefer(prefer).setRequestId(Database.newRequestId());
+    return mergeInto(target, MergeRequest.newBuilder().setPrefer(prefer).build());
+  }
+
+  /** With any of a request's options, such as {@code allow_unrelated} or {@code dry_run}. */
+  public MergeResult mergeInto(Branch target, MergeRequest options) {
+    var request = options.toBuilder().setSource(ref()).setTarget(target.ref());
+    request.setRequestId(Database.newRequestId());
     MergeResult result = database.merge(request.build(), progress -> {});
     target.route.committed(result.getStamp());
     return result;

@@ -11,8 +11,10 @@ import java.util.function.Consumer;
 import org.branchgraph.api.AppliedChunk;
 import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.Holdings;
-import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origin;
+import org.branchgraph.api.RestoreRequest;
+import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.api.SettleRequest;
@@ -78,8 +80,10 @@ public final class Partner {
   }
 
   /** Makes the mirrors the writable branches of a cluster that has nothing else. */
-  public List<NamedSnapshot> restore() {
-    return cluster.call(SyncTargetGrpc.getRestoreMethod(), origin).getSnapshotsList();
+  public RestoreResult restore(List<Manifest> manifests) {
+    var request =
+        RestoreRequest.newBuilder().setOrigin(origin.getName()).addAllManifests(manifests);
+    return cluster.call(SyncTargetGrpc.getRestoreMethod(), request.build());
   }
 
   private List<AppliedChunk> apply(ApplyRequest.Builder request) {

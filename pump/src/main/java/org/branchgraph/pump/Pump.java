@@ -10,6 +10,7 @@ import org.branchgraph.api.CutChunk;
 import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.CutRequest.Piece;
 import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.PlanRequest;
 import org.branchgraph.api.Range;
@@ -31,6 +32,9 @@ public final class Pump {
 
   /** What travelled, and where that leaves each mirror. */
   public record Result(Moved moved, List<NamedSnapshot> branches) {}
+
+  /** A restore needs the manifest as well as the chunks. */
+  public record Backup(Result written, Manifest manifest) {}
 
   /** A chunk, and the run that it is part of. */
   public record Chunk(Run run, ByteString bytes) {}
@@ -83,6 +87,21 @@ public final class Pump {
   public Result export(
       List<String> branches, long since, int chunkSize, Consumer<Moved> progress, Sink sink) {
     SyncPlan plan = plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since));
+    return export(plan, chunkSize, progress, sink);
+  }
+
+  /** As an export, with the snapshots that tags and merges keep. */
+  public Backup backup(Path folder, List<String> branches, long since, Consumer<Moved> progress) {
+    return backup(branches, since, progress, new ChunkFiles(folder)::write);
+  }
+
+  public Backup backup(List<String> branches, long since, Consumer<Moved> progress, Sink sink) {
+    SyncPlan plan =
+        plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since).setBackup(true));
+    return new Backup(export(plan, 0, progress, sink), plan.getManifest());
+  }
+
+  private Result export(SyncPlan plan, int chunkSize, Consumer<Moved> progress, Sink sink) {
     Meter meter = new Meter(progress);
     for (int i = 0; i < plan.getWavesCount(); i++) {
       int wave = i;

@@ -160,6 +160,6 @@ record Tags(Gateway gateway) {
   }
 
   private static String key(Branch branch, String name) {
-    return branch.getId() + "/tag/" + name;
+    return branch.getId() + Pins.TAG + name;
   }
 }

@@ -7,6 +7,9 @@ public final class Pins {
   /** The owner of merge bases. */
   public static final String MERGE = "/merge/";
 
+  /** The owner of tags. */
+  public static final String TAG = "/tag/";
+
   private Pins() {}
 
   public static Pin of(int branch, long stamp) {

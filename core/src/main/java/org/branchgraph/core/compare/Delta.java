@@ -67,7 +67,7 @@ public final class Delta {
     this(gateway, new Lookups(gateway), from, to, wanted);
   }
 
-  private Delta(Gateway gateway, Lookups lookups, View from, View to, Predicate<Part> wanted) {
+  public Delta(Gateway gateway, Lookups lookups, View from, View to, Predicate<Part> wanted) {
     this.gateway = gateway;
     this.wanted = wanted;
     this.lookups = lookups;

@@ -37,7 +37,7 @@ public final class Retained {
     boolean recent =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= catalog.horizon();
+            : stamp >= Math.max(catalog.horizon(), branch.getRestoredAt());
     return recent || isPinned(branch, stamp);
   }
 

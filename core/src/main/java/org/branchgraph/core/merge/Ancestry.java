@@ -1,88 +1,139 @@
 package org.branchgraph.core.merge;
 
-import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
-import org.branchgraph.core.catalog.Pin;
-import org.branchgraph.core.catalog.Pins;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ReadRequest;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.sync.Markers;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what a snapshot holds of each branch, as a stamp by branch id. A branch's commits form a
- * line, so that names all of its ancestors: those of its layers, and those that markers record.
+ * Reads what a snapshot holds of each branch, on whichever cluster, as one stamp for each. A
+ * branch's commits form a line, so that names all of its ancestors: those that it descends from,
+ * and those that markers record.
  */
 record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
-  static ByteString markerKey(int branch) {
-    return Keys.of(Keys.ROOT, Part.MERGED, Integer.toString(branch));
-  }
+  /** What a layer has above a stamp. */
+  record Stretch(Branch branch, Layer layer, long since) {}
 
-  static Version marker(int branch, long stamp) {
-    return Records.of(markerKey(branch), Pins.of(branch, stamp));
+  Descents descents() {
+    return new Descents(gateway.catalog().view());
   }
 
   /** The commit at which the side came to hold just this stamp of the branch; else 0. */
-  static long markedAt(Side side, int branch, long stamp) {
-    return side.read(List.of(Spans.of(markerKey(branch)))).getFirst().stream()
-        .filter(marker -> stamp(marker) == stamp)
+  long markedAt(Side side, int branch, long stamp) {
+    Descents descents = descents();
+    GlobalSnapshot merged = descents.name(branch, stamp);
+    return markers(side, List.of(GlobalBranch.of(merged))).stream()
+        .filter(marker -> Markers.read(marker, descents).equals(merged))
         .mapToLong(Version::getStamp)
         .findFirst()
         .orElse(0);
   }
 
-  /** What the view, which the side reads, holds of these branches and of its own layers. */
-  static Map<Integer, Long> held(View view, Side side, Collection<Integer> branches) {
-    List<Span> spans = branches.stream().map(id -> Spans.of(markerKey(id))).toList();
-    return stamps(view, side.read(spans).stream().flatMap(List::stream).toList());
+  /** What the view, which the side reads, holds of at least these branches and its ancestors. */
+  Map<GlobalBranch, Long> held(View view, Side side, Collection<GlobalBranch> branches) {
+    Descents descents = descents();
+    Map<GlobalBranch, Long> held = descents.held(view);
+    for (Version marker : markers(side, branches)) {
+      GlobalSnapshot merged = Markers.read(marker, descents);
+      held.merge(GlobalBranch.of(merged), merged.getStamp(), Math::max);
+    }
+    return held;
   }
 
-  /** The view's layers, and what was merged into them above the stamps that are held. */
-  Map<Integer, Long> beyond(View view, Map<Integer, Long> held) {
-    List<Version> markers = new ArrayList<>();
-    List<Span> all = List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED)));
+  Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
+    return held(view, Side.of(gateway, view, deadline), branches);
+  }
+
+  private static List<Version> markers(Side side, Collection<GlobalBranch> branches) {
+    Stream<Span> named = branches.stream().map(branch -> Spans.of(Markers.key(branch)));
+    return side.read(Stream.concat(Stream.of(Markers.LOCAL), named).toList()).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The view's ancestors, and what was merged into them above the stamps that are held. */
+  Map<GlobalBranch, Long> beyond(View view, Map<GlobalBranch, Long> held) {
+    List<Version> records = new ArrayList<>();
+    for (Stretch stretch : stretches(view, held)) {
+      Side newer =
+          (spans, limit, content) -> {
+            ReadRequest.Builder request = stretch.layer().request(spans, limit, content);
+            return gateway
+                .reader()
+                .readLayer(request.setSince(stretch.since()).build(), deadline.get())
+                .getPagesList();
+          };
+      newer.forEach(List.of(Markers.ALL), false, records::addAll);
+    }
+    Descents descents = descents();
+    Map<GlobalBranch, Long> ancestors = descents.held(view);
+    Set<GlobalBranch> merged = new LinkedHashSet<>();
+    records.stream()
+        .filter(record -> record.hasValue() && Markers.isMarker(record.getKey()))
+        .forEach(marker -> merged.add(GlobalBranch.of(Markers.read(marker, descents))));
+    // A copy may stand on a later stamp of its parent than it was forked at, and undo its markers.
+    return merged.isEmpty()
+        ? ancestors
+        : Maps.filterKeys(
+            held(view, merged), each -> merged.contains(each) || ancestors.containsKey(each));
+  }
+
+  /** The parts of the view's layers that lie above the stamps that are held. */
+  List<Stretch> stretches(View view, Map<GlobalBranch, Long> held) {
+    CatalogView catalog = gateway.catalog().view();
+    Descents descents = new Descents(catalog);
+    List<Stretch> stretches = new ArrayList<>();
     for (Layer layer : view.layers()) {
-      long since = held.getOrDefault(layer.id(), 0L);
+      Branch branch = Snapshots.branch(catalog, layer.id());
+      long since = 0;
+      for (GlobalSnapshot end : descents.own(branch, layer.stamp())) {
+        since =
+            Math.max(since, Math.min(end.getStamp(), held.getOrDefault(GlobalBranch.of(end), 0L)));
+      }
       if (since < layer.stamp()) {
-        Side newer =
-            (spans, limit, content) -> {
-              ReadRequest request = layer.request(spans, limit, content).setSince(since).build();
-              return gateway.reader().readLayer(request, deadline.get()).getPagesList();
-            };
-        newer.forEach(all, false, markers::addAll);
+        stretches.add(new Stretch(branch, layer, since));
+      }
+      if (since > branch.getForkedAt()) {
+        break;
       }
     }
-    return stamps(view, markers);
+    return stretches;
   }
 
-  /** Whether the view has no commit above the stamps that are held, not even one that it undid. */
-  boolean addsNothing(View view, Map<Integer, Long> held) {
-    return view.layers().stream()
-        .noneMatch(layer -> hasCommit(layer, held.getOrDefault(layer.id(), 0L)));
+  /** Whether the view has a commit above the stamps that are held, even one that it undid. */
+  boolean addsCommits(View view, Map<GlobalBranch, Long> held) {
+    return stretches(view, held).stream().anyMatch(this::hasCommit);
   }
 
-  private boolean hasCommit(Layer layer, long since) {
-    for (Span span = Spans.all(); span != null && since < layer.stamp(); ) {
-      ReadRequest.Builder request = layer.request(List.of(span), 0, false);
-      Page page = Delta.history(gateway, request.setSince(since), deadline.get());
+  boolean hasCommit(Stretch stretch) {
+    for (Span span = Spans.all(); span != null; ) {
+      ReadRequest.Builder request = stretch.layer().request(List.of(span), 0, false);
+      Page page = Delta.history(gateway, request.setSince(stretch.since()), deadline.get());
       if (Pages.versions(page).stream().anyMatch(each -> isMerged(Keys.part(each.getKey())))) {
         return true;
       }
@@ -94,26 +145,5 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
   /** Whether merges depend on records of this part. */
   static boolean isMerged(Part part) {
     return part.isData() || part == Part.MERGED;
-  }
-
-  private static Map<Integer, Long> stamps(View view, List<Version> markers) {
-    Map<Integer, Long> stamps = new HashMap<>();
-    view.layers().forEach(layer -> stamps.put(layer.id(), layer.stamp()));
-    for (Version marker : markers) {
-      Integer branch = branch(marker);
-      if (branch != null) {
-        stamps.merge(branch, stamp(marker), Math::max);
-      }
-    }
-    return stamps;
-  }
-
-  /** Null for a receipt, which lies among the markers. */
-  private static @Nullable Integer branch(Version marker) {
-    return Ints.tryParse(Keys.rest(marker.getKey()).getFirst());
-  }
-
-  private static long stamp(Version marker) {
-    return Protos.parse(Pin.parser(), marker.getValue()).getStamp();
   }
 }

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,9 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.sync.Markers;
 import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -113,19 +113,17 @@ final class Merge {
     }
     View into = targetView.get();
     Ancestry ancestry = new Ancestry(gateway, deadline);
-    Map<Integer, Long> offered =
+    Map<GlobalBranch, Long> offered =
         ancestry.beyond(
-            source, Ancestry.held(into, target, Lists.transform(source.layers(), Layer::id)));
-    Map<Integer, Long> held = Ancestry.held(into, target, offered.keySet());
-    offered.keySet().forEach(branch -> outcome.keep(Ancestry.markerKey(branch)));
+            source, ancestry.held(into, target, ancestry.descents().held(source).keySet()));
+    Map<GlobalBranch, Long> held = ancestry.held(into, target, offered.keySet());
+    offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
     List<View> bases =
-        request.getFromForkPoint()
-            ? List.of(Delta.common(source, into))
-            : new MergeBase(ancestry, gateway.catalog().refresh(deadline.get()))
-                .find(offered, held);
+        new MergeBase(ancestry, gateway.catalog().refresh(deadline.get()), source, into)
+            .find(request, offered, held);
     Edits edits = compare(source, bases, fibers, outcome);
     // Commits that cancel out count too, since another branch may have taken only the first.
-    sourceHasCommits = sourceHasCommits || (isWanted() && !ancestry.addsNothing(source, held));
+    sourceHasCommits = sourceHasCommits || (isWanted() && ancestry.addsCommits(source, held));
     List<Snapshot> read = new ArrayList<>(List.of(from));
     bases.stream()
         .filter(base -> !base.layers().isEmpty())
@@ -140,7 +138,7 @@ final class Merge {
       offered.forEach(
           (branch, stamp) -> {
             if (stamp > held.getOrDefault(branch, 0L)) {
-              outcome.write(Ancestry.marker(branch, stamp));
+              outcome.write(Markers.of(branch.at(stamp)));
             }
           });
       receipts

@@ -6,20 +6,26 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.api.Snapshot;
-import org.branchgraph.core.catalog.Branch;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Delta;
-import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.merge.Ancestry.Stretch;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
 /**
  * Finds what a merge compares both sides with: the snapshots that both hold, by descent or through
- * any chain of merges, and that no other such snapshot holds. Mostly there is one.
+ * any chain of merges, and that no other such snapshot holds. Mostly there is one. It never
+ * guesses.
  */
 final class MergeBase {
   /** Each is compared with the source, and with all the others. */
@@ -30,50 +36,108 @@ final class MergeBase {
 
   private final Ancestry ancestry;
   private final CatalogView catalog;
-  private final Retained retained;
-  private final List<Snapshot> candidates = new ArrayList<>();
+  private final Descents descents;
+  private final View source;
+  private final View target;
+  private final StoredSnapshots stored;
+  private final List<GlobalSnapshot> candidates = new ArrayList<>();
 
   /** The catalog must be newer than the markers that were read, or it may lack their pins. */
-  MergeBase(Ancestry ancestry, CatalogView catalog) {
+  MergeBase(Ancestry ancestry, CatalogView catalog, View source, View target) {
     this.ancestry = ancestry;
     this.catalog = catalog;
-    retained = new Retained(catalog);
+    this.source = source;
+    this.target = target;
+    descents = new Descents(catalog);
+    stored = new StoredSnapshots(catalog, source);
   }
 
-  /** Given what each side holds of each branch. Unrelated branches have the empty graph. */
-  List<View> find(Map<Integer, Long> source, Map<Integer, Long> target) {
-    source.forEach(
-        (id, offered) -> {
-          long stamp = Math.min(offered, target.getOrDefault(id, 0L));
-          Branch branch = catalog.branch(id);
-          // An older stamp is that of an earlier branch with the same id.
-          if (stamp > (branch == null ? 0 : branch.getForkedAt())) {
-            candidates.add(Snapshots.of(id, stamp));
+  /** Given what the source and the target hold of each branch. */
+  List<View> find(
+      MergeRequest request, Map<GlobalBranch, Long> offered, Map<GlobalBranch, Long> held) {
+    if (request.getFromForkPoint()) {
+      addCommon(descents.held(source), descents.held(target));
+    } else {
+      addCommon(offered, held);
+    }
+    if (candidates.isEmpty() && request.getAllowUnrelated()) {
+      return List.of(Delta.NOTHING);
+    } else if (candidates.isEmpty()) {
+      throw INVALID_ARGUMENT.because(
+          "the two branches have no common history that this cluster knows of; --allow-unrelated"
+              + " merges them from an empty base, which sees nothing that either has removed");
+    } else if (!request.getFromForkPoint()) {
+      requireKnownMerges(held);
+    }
+    Map<GlobalSnapshot, Map<GlobalBranch, Long>> best = dropHeld();
+    for (GlobalSnapshot holder : List.copyOf(candidates)) {
+      Map<GlobalBranch, Long> its = best.get(holder);
+      if (its != null && candidates.contains(holder)) {
+        candidates.removeIf(
+            other -> !other.equals(holder) && isHeldInEffect(other, view(holder), its));
+      }
+    }
+    return candidates.stream().map(this::view).toList();
+  }
+
+  private void addCommon(Map<GlobalBranch, Long> one, Map<GlobalBranch, Long> other) {
+    one.forEach(
+        (branch, stamp) -> {
+          GlobalSnapshot common = branch.at(Math.min(stamp, other.getOrDefault(branch, 0L)));
+          if (common.getStamp() > 0 && !stored.isOfEarlierBranch(common)) {
+            candidates.add(common);
           }
         });
     // The newest mostly holds all the others, but either of two branches may run ahead.
     candidates.sort(
-        Comparator.comparingLong(Snapshot::getStamp).thenComparing(Snapshot::getBranch).reversed());
-    Map<Snapshot, Map<Integer, Long>> best = dropHeld();
-    for (Snapshot holder : List.copyOf(candidates)) {
-      Map<Integer, Long> held = best.get(holder);
-      if (held != null && candidates.contains(holder)) {
-        candidates.removeIf(other -> !other.equals(holder) && isHeldInEffect(other, holder, held));
+        Comparator.comparingLong(GlobalSnapshot::getStamp)
+            .thenComparing(GlobalSnapshot::getBranch)
+            .reversed());
+  }
+
+  /** Refuses if one side may have merged the other without a marker to show it. */
+  private void requireKnownMerges(Map<GlobalBranch, Long> held) {
+    if (Stream.concat(source.layers().stream(), target.layers().stream())
+        .map(layer -> descents.of(Snapshots.branch(catalog, layer.id())))
+        .allMatch(descent -> descent.getMergesUnknownUntil() == 0)) {
+      return;
+    }
+    List<Stretch> ours = ancestry.stretches(source, held);
+    List<Stretch> theirs =
+        ancestry.stretches(target, ancestry.held(source, descents.held(target).keySet()));
+    if (mayHaveMerged(ours, theirs) || mayHaveMerged(theirs, ours)) {
+      throw EXPIRED.because(
+          "the base of this merge is not known: a side comes from a backup or sync by an earlier"
+              + " release, which left out its merges"
+              + WAY_OUT);
+    }
+  }
+
+  private boolean mayHaveMerged(List<Stretch> takers, List<Stretch> others) {
+    long unknownUntil = 0;
+    for (Stretch taker : takers) {
+      long until =
+          Math.min(taker.layer().stamp(), descents.of(taker.branch()).getMergesUnknownUntil());
+      if (until > start(taker)) {
+        unknownUntil = Math.max(unknownUntil, until);
       }
     }
-    candidates.forEach(this::requireStored);
-    return candidates.isEmpty()
-        ? List.of(Delta.NOTHING)
-        : candidates.stream().map(each -> Snapshots.view(catalog, each)).toList();
+    long end = unknownUntil;
+    return others.stream()
+        .anyMatch(other -> start(other) < end && descents.isShared(other.branch()));
+  }
+
+  private static long start(Stretch stretch) {
+    return Math.max(stretch.since(), stretch.branch().getForkedAt());
   }
 
   /** Drops the candidates that another holds. Returns what those that were asked hold. */
-  private Map<Snapshot, Map<Integer, Long>> dropHeld() {
-    Map<Snapshot, Map<Integer, Long>> asked = new HashMap<>();
+  private Map<GlobalSnapshot, Map<GlobalBranch, Long>> dropHeld() {
+    Map<GlobalSnapshot, Map<GlobalBranch, Long>> asked = new HashMap<>();
     while (candidates.size() > 1) {
-      Snapshot holder =
+      GlobalSnapshot holder =
           candidates.stream()
-              .filter(each -> !asked.containsKey(each) && isStored(each))
+              .filter(each -> !asked.containsKey(each) && stored.view(each).isPresent())
               .findFirst()
               .orElse(null);
       if (holder == null) {
@@ -82,67 +146,51 @@ final class MergeBase {
         throw INVALID_ARGUMENT.because(
             "both sides have separately merged more than " + BASES_MAX + " branches" + WAY_OUT);
       }
-      View view = Snapshots.view(catalog, holder);
-      Side side = Side.of(ancestry.gateway(), view, ancestry.deadline());
-      Map<Integer, Long> held = Ancestry.held(view, side, layersOfCandidates());
+      Map<GlobalBranch, Long> held = ancestry.held(view(holder), ancestorsOfCandidates());
       asked.put(holder, held);
       candidates.removeIf(
           other ->
               !other.equals(holder)
-                  && other.getStamp() <= held.getOrDefault(other.getBranch(), 0L));
+                  && other.getStamp() <= held.getOrDefault(GlobalBranch.of(other), 0L));
     }
     return asked;
   }
 
-  private List<Integer> layersOfCandidates() {
-    return candidates.stream().flatMap(each -> lineage(each).stream()).distinct().toList();
-  }
-
-  private List<Integer> lineage(Snapshot snapshot) {
-    List<Integer> ids = new ArrayList<>();
-    for (int id = snapshot.getBranch(); id != 0; ) {
-      ids.add(id);
-      Branch branch = catalog.branch(id);
-      id = branch == null ? 0 : branch.getParent();
+  private Set<GlobalBranch> ancestorsOfCandidates() {
+    Set<GlobalBranch> branches = new LinkedHashSet<>();
+    for (GlobalSnapshot candidate : candidates) {
+      branches.add(GlobalBranch.of(candidate));
+      stored.view(candidate).ifPresent(view -> branches.addAll(descents.held(view).keySet()));
     }
-    return ids;
+    return branches;
   }
 
   /** Stamps pass without commits, so an earlier stamp of a branch may be the same snapshot. */
-  private boolean isHeldInEffect(Snapshot snapshot, Snapshot holder, Map<Integer, Long> held) {
-    if (!isStored(snapshot)) {
-      return false;
-    }
-    View view = Snapshots.view(catalog, snapshot);
-    for (Layer layer : view.layers()) {
-      long since = held.getOrDefault(layer.id(), 0L);
-      // After a stamp that is not kept, pruning may have removed all trace of a deletion.
-      Layer inherited = Delta.layerOf(Snapshots.view(catalog, holder), layer.id());
-      boolean kept =
-          since == 0
-              || (inherited != null && inherited.stamp() == since)
-              || isStored(Snapshots.of(layer.id(), since));
-      if (since < layer.stamp() && !kept) {
-        return false;
-      }
-    }
-    return ancestry.addsNothing(view, held);
+  private boolean isHeldInEffect(
+      GlobalSnapshot snapshot, View holder, Map<GlobalBranch, Long> held) {
+    return stored
+        .views(snapshot)
+        .anyMatch(
+            view ->
+                ancestry.stretches(view, held).stream()
+                    .allMatch(each -> startsWhole(each, holder) && !ancestry.hasCommit(each)));
   }
 
-  private boolean isStored(Snapshot snapshot) {
-    Branch branch = catalog.branch(snapshot.getBranch());
-    return branch != null && retained.holds(branch, snapshot.getStamp());
+  /** After a stamp that is not kept, pruning may have removed all trace of a deletion. */
+  private boolean startsWhole(Stretch stretch, View holder) {
+    Layer inherited = Delta.layerOf(holder, stretch.layer().id());
+    return stretch.since() == 0
+        || (inherited != null && inherited.stamp() == stretch.since())
+        || stored.holds(stretch.branch(), stretch.since());
   }
 
-  private void requireStored(Snapshot base) {
-    if (!isStored(base)) {
-      Branch branch = catalog.branch(base.getBranch());
-      throw EXPIRED.because(
-          "the base of this merge, %s at stamp %d, is no longer stored%s"
-              .formatted(
-                  branch == null ? "a deleted branch" : "'" + branch.getName() + "'",
-                  base.getStamp(),
-                  WAY_OUT));
-    }
+  private View view(GlobalSnapshot base) {
+    return stored
+        .view(base)
+        .orElseThrow(
+            () ->
+                EXPIRED.because(
+                    "the base of this merge, %s, is no longer stored%s"
+                        .formatted(stored.describe(base), WAY_OUT)));
   }
 }

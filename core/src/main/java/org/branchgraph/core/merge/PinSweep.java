@@ -21,6 +21,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.runtime.Stamps;
 
 /**

@@ -11,6 +11,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -83,7 +84,9 @@ final class SourcePin {
                     trial.getTarget(),
                     true,
                     deadline,
-                    tx -> Ancestry.markedAt(Side.of(tx), trial.getSource(), trial.getStamp()));
+                    tx ->
+                        new Ancestry(gateway, () -> deadline)
+                            .markedAt(Side.of(tx), trial.getSource(), trial.getStamp()));
     gateway
         .catalog()
         .change(

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
@@ -118,6 +119,9 @@ final class Bookings {
       branch.setParent(parent.layer());
       branch.setForkedAt(base.getStamp()).setSettledAt(base.getSettledAt());
     }
+    if (run.hasDescent()) {
+      branch.setDescent(run.getDescent());
+    }
     update.put(branch);
     Copies.add(
         update,
@@ -125,6 +129,7 @@ final class Bookings {
         Copy.newBuilder()
             .setOrigin(arrival.delivery().getOrigin())
             .setSource(run.getBranch())
+            .addAllPredecessors(run.getPredecessorsList())
             .setWriter(arrival.key())
             .setTouchedAt(now));
     put(arrival, arrival.delivery().toBuilder().setLayer(layer).setEpoch(now).clearErasing());
@@ -166,11 +171,18 @@ final class Bookings {
       return;
     }
     Branch.Builder branch = held.branch().toBuilder().clearPublished();
+    boolean restoring = held.copy().getOrigin().equals(Origins.RESTORING);
     held.branch().getPublishedList().stream()
-        .filter(each -> isStillNeeded(held.branch(), each))
+        .filter(each -> restoring || isStillNeeded(held.branch(), each))
         .forEach(branch::addPublished);
     for (long stop : run.getStopsList()) {
       branch.addPublishedBuilder().setStamp(stop).setSettledAt(settledAt);
+    }
+    // A copy may be sent chunks of both formats.
+    if (run.hasDescent() && !branch.hasDescent()) {
+      branch.setDescent(run.getDescent().toBuilder().setMergesUnknownUntil(held.last()));
+    } else if (!run.hasDescent() && branch.hasDescent()) {
+      branch.getDescentBuilder().setMergesUnknownUntil(Runs.stamp(run));
     }
     Copy.Builder copy = held.copy().toBuilder().clearWriter().setTouchedAt(now);
     save(branch, held.isHidden() ? copy.setOwedTo(name) : copy);
@@ -195,7 +207,7 @@ final class Bookings {
       Copies.Held mirror = holder == null ? null : Copies.at(update, holder.getId());
       boolean older =
           mirror != null
-              && mirror.copy().getSource().getCluster() == copy.getSource().getCluster()
+              && mirror.yieldsTo(copy.getSource(), copy.getPredecessorsList())
               && mirror.last() < branch.getPublishedList().getLast().getStamp();
       if (holder != null && !older) {
         copy.clearOwedTo();

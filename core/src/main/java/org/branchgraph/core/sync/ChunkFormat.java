@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Ranges;
@@ -32,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkFormat {
   private static final int MAGIC = 0x42475343;
-  private static final byte FORMAT = 1;
+
+  /** Format 1 is the same without descents and markers. */
+  private static final byte FORMAT = 2;
+
   private static final int HEAD_BYTES = Integer.BYTES + 1 + Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -62,9 +66,9 @@ final class ChunkFormat {
       throw INVALID_ARGUMENT.because(label + " is no chunk; `sync --export` writes them");
     }
     int format = Byte.toUnsignedInt(head.get());
-    if (format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw INVALID_ARGUMENT.because(
-          "%s has chunk format %d, and this release knows only %d; upgrade this cluster"
+          "%s has chunk format %d, and this release knows only up to %d; upgrade this cluster"
               .formatted(label, format, FORMAT));
     }
     ByteString body = bytes.substring(HEAD_BYTES);
@@ -124,7 +128,7 @@ final class ChunkFormat {
   private static boolean isSound(Version record) throws InvalidProtocolBufferException {
     ByteString key = record.getKey();
     int texts = Keys.countTexts(key);
-    if (texts < 0 || !Keys.part(key).isData() || !isCanonical(key)) {
+    if (texts < 0 || !(Keys.part(key).isData() || Markers.isMarker(key)) || !isCanonical(key)) {
       return false;
     }
     Part part = Keys.part(key);
@@ -143,6 +147,7 @@ final class ChunkFormat {
           texts == 0
               && (!record.hasValue()
                   || Records.contentRef(record.getContent()).toByteString().equals(value));
+      case MERGED -> !record.hasValue() || GlobalSnapshot.parseFrom(value).getCluster() != 0;
       default ->
           texts == 3 && Records.linkValue(LinkProps.parseFrom(value).getPropsList()).equals(value);
     };

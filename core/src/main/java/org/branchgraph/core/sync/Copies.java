@@ -39,6 +39,12 @@ final class Copies {
       return Snapshots.lastPublished(branch);
     }
 
+    /** Whether it is a copy from that source's cluster, or from one that the source replaces. */
+    boolean yieldsTo(SourceBranch source, List<Long> predecessors) {
+      long cluster = copy.getSource().getCluster();
+      return cluster == source.getCluster() || predecessors.contains(cluster);
+    }
+
     boolean has(long stamp) {
       return published(stamp) != null;
     }
@@ -68,6 +74,19 @@ final class Copies {
 
   static List<Held> under(CatalogView catalog, String origin) {
     return readable(catalog, origin + "/");
+  }
+
+  /** Deleted ones too, for as long as forks or merges keep them. */
+  static List<Held> withDeleted(CatalogView catalog, String origin) {
+    List<Held> found = new ArrayList<>();
+    for (UInt32Value layer : catalog.rows(BY_SOURCE, origin + "/").values()) {
+      Branch branch = catalog.branch(layer.getValue());
+      Copy copy = catalog.get(TABLE, Integer.toString(layer.getValue()));
+      if (branch != null && copy != null && branch.getPublishedCount() > 0) {
+        found.add(new Held(branch, copy));
+      }
+    }
+    return found;
   }
 
   static void put(Catalog.Update update, int layer, Copy.Builder copy) {

@@ -66,10 +66,11 @@ final class Cutter {
     Trails found = trails(Bounds.records(span), recordsMax, deadline);
     Span within =
         Spans.between(span.getFrom(), Comparators.min(found.end(), span.getTo(), Spans.ORDER));
-    Trails taken = fill(found.list(), within, recordsMax);
+    Trails taken = fill(withoutReceipts(found.list()), within, recordsMax);
     List<Version> records = new ArrayList<>();
     taken.list().forEach(trail -> records.addAll(trail.versions()));
     addContent(records, deadline);
+    records.replaceAll(this::withGlobalName);
     Cargo.Builder cargo = Cargo.newBuilder().addAllRecords(records);
     gateway
         .lane()
@@ -77,6 +78,24 @@ final class Cutter {
         .await()
         .forEach(step -> cargo.addHashSteps(step.amount().toBytes()));
     return new Cut(Spans.between(span.getFrom(), taken.end()), cargo.build());
+  }
+
+  private static boolean travels(Part part) {
+    return part.isData() || part == Part.MERGED;
+  }
+
+  private static List<Trail> withoutReceipts(List<Trail> trails) {
+    return trails.stream()
+        .filter(trail -> Keys.part(trail.key()) != Part.MERGED || Markers.isMarker(trail.key()))
+        .toList();
+  }
+
+  private Version withGlobalName(Version record) {
+    if (Keys.part(record.getKey()) != Part.MERGED || !record.hasValue()) {
+      return record;
+    }
+    Descents descents = new Descents(gateway.catalog().view());
+    return record.toBuilder().setValue(Markers.read(record, descents).toByteString()).build();
   }
 
   /** As many of the versions in the span as a chunk may hold. */
@@ -109,7 +128,8 @@ final class Cutter {
   private Trails trails(Span span, int limit, Deadline deadline) {
     long firstStop = stops.getFirst();
     ChangePage changes =
-        new Delta(gateway, lookups, base, viewAt.apply(firstStop)).page(span, limit, deadline);
+        new Delta(gateway, lookups, base, viewAt.apply(firstStop), Cutter::travels)
+            .page(span, limit, deadline);
     ByteString end = changes.resume().isEmpty() ? span.getTo() : changes.resume();
     List<Trail> trails = new ArrayList<>(changes.list().size());
     for (Change change : changes.list()) {
@@ -159,7 +179,7 @@ final class Cutter {
       ReadRequest.Builder request = layer.request(List.of(span), 0, false);
       Page page =
           Delta.history(gateway, request.setSince(stops.getFirst()).addAllStops(stops), deadline);
-      history.addAll(Pages.retain(page, record -> record.part().isData()));
+      history.addAll(Pages.retain(page, record -> travels(record.part())));
       resume = page.getResume();
       span = Spans.after(span, page);
     }

@@ -14,16 +14,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.branchgraph.api.Descent;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.View;
@@ -58,6 +63,7 @@ final class Planner {
 
   private final CatalogView catalog;
   private final Retained retained;
+  private final Descents descents;
   private final long cluster;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
@@ -66,6 +72,7 @@ final class Planner {
     this.catalog = catalog;
     this.retained = retained;
     this.cluster = cluster;
+    descents = new Descents(catalog);
     for (NamedSnapshot goal : goals) {
       Subject subject = subject(goal.getSnapshot().getBranch());
       subject.goal = goal.getSnapshot().getStamp();
@@ -73,7 +80,7 @@ final class Planner {
     }
   }
 
-  /** Finishes the partner's unfinished runs first, and stops at every fork, asked for or not. */
+  /** Finishes the partner's unfinished runs first, and stops at every fork and merge base. */
   List<SyncPlan.Wave> forPartner(Holdings holdings) {
     for (HeldBranch held : holdings.getBranchesList()) {
       note(held.getBranch(), held.getName(), held.getPublishedList());
@@ -91,19 +98,29 @@ final class Planner {
       long start = start(subject);
       if (subject.goal > start) {
         subject.stops.addAll(retained.forkPoints(subject.branch).subSet(start + 1, subject.goal));
+        catalog.rows(Table.PINS, subject.branch.getId() + Pins.MERGE).values().stream()
+            .map(Pin::getStamp)
+            .filter(
+                stamp ->
+                    stamp > Math.max(start, subject.branch.getForkedAt()) && stamp < subject.goal)
+            .forEach(subject.stops::add);
       }
     }
     return plan();
   }
 
-  /** Takes the partner to have, as of the stamp, each branch that has ever been sent. */
-  List<SyncPlan.Wave> forFiles(long since, Predicate<Branch> everSent) {
+  /**
+   * Takes the partner to have, as of the stamp, each branch that has ever been sent.
+   *
+   * @param kept other snapshots to send, with when each came to be needed
+   */
+  List<SyncPlan.Wave> forFiles(long since, Predicate<Branch> everSent, Map<Snapshot, Long> kept) {
     for (Subject subject : subjects.values()) {
       Branch branch = subject.branch;
       boolean had =
           branch.getParent() == 0 || (branch.getForkedAt() < since && everSent.test(branch));
       if (since != 0 && subject.goal != 0 && had) {
-        if (!retained.holds(branch, since)) {
+        if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
           throw EXPIRED.because(
               "stamp %d of '%s' is no longer kept; export without --since"
                   .formatted(since, branch.getName()));
@@ -111,6 +128,14 @@ final class Planner {
         note(Runs.identity(cluster, branch), branch.getName(), List.of(since));
       }
     }
+    kept.forEach(
+        (snapshot, neededAt) -> {
+          Subject subject = subject(snapshot.getBranch());
+          subject.inherited.layers().forEach(layer -> subject(layer.id()));
+          if (snapshot.getStamp() > start(subject) && (subject.goal != 0 || neededAt > since)) {
+            subject.stops.add(snapshot.getStamp());
+          }
+        });
     return plan();
   }
 
@@ -122,13 +147,31 @@ final class Planner {
         subject.stops.add(subject.goal);
       }
       if (!subject.stops.isEmpty()) {
-        UnfinishedRun.Builder run = UnfinishedRun.newBuilder().setRun(run(subject));
+        UnfinishedRun.Builder run =
+            UnfinishedRun.newBuilder().setRun(described(subject, run(subject)));
         add(
             2 * subject.inherited.layers().size() + 1,
             run.addMissing(Range.getDefaultInstance()).build());
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
+  }
+
+  /** Lists the ancestors wherever the parent of the run's copy would not tell them. */
+  private Run.Builder described(Subject subject, Run.Builder run) {
+    Descent.Builder descent = descents.of(subject.branch).toBuilder();
+    if (descent.getAncestorsCount() == 0 && !subject.inherited.layers().isEmpty()) {
+      Branch parent = subject(subject.inherited.top().id()).branch;
+      boolean forksElsewhere =
+          start(subject) == 0 && run.getBaseStamp() != subject.inherited.stamp();
+      // The partner may have a mirror's copy from chunks of format 1, under the mirror's own id.
+      if (forksElsewhere || (parent.getMirror() && !subject.branch.getMirror())) {
+        descents
+            .held(subject.inherited)
+            .forEach((branch, stamp) -> descent.addAncestors(branch.at(stamp)));
+      }
+    }
+    return run.setDescent(descent).addAllPredecessors(Runs.predecessors(catalog));
   }
 
   private Run.Builder run(Subject subject) {

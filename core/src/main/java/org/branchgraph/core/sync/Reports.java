@@ -1,16 +1,21 @@
 package org.branchgraph.core.sync;
 
 import com.google.common.collect.Lists;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.PartnerList;
 import org.branchgraph.api.SyncProgress;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Ranges;
 import org.branchgraph.core.graph.Keys;
@@ -39,7 +44,23 @@ final class Reports {
             .addAllMissing(Lists.transform(arrival.missing(), Ranges::of));
       }
     }
-    return holdings.build();
+    return holdings.addAllBases(bases(catalog, origin)).build();
+  }
+
+  /** The snapshots of the origin's mirrors that this cluster's own branches start from or took. */
+  private static List<GlobalSnapshot> bases(CatalogView catalog, String origin) {
+    Set<Integer> copies = new HashSet<>();
+    Set<Pin> used = new LinkedHashSet<>();
+    for (Copies.Held held : Copies.withDeleted(catalog, origin)) {
+      copies.add(held.layer());
+      used.addAll(catalog.rows(Table.PINS, held.layer() + Pins.MERGE).values());
+    }
+    catalog
+        .branches()
+        .filter(branch -> !branch.getMirror() && copies.contains(branch.getParent()))
+        .forEach(fork -> used.add(Pins.of(fork.getParent(), fork.getForkedAt())));
+    Descents descents = new Descents(catalog);
+    return used.stream().map(pin -> descents.name(pin.getBranch(), pin.getStamp())).toList();
   }
 
   static PartnerList partners(CatalogView catalog) {

@@ -6,9 +6,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import java.util.List;
 import org.branchgraph.api.EntityChange;
-import org.branchgraph.api.SnapshotList;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.RestoreResult;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.branch.Names;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -27,8 +29,8 @@ import org.branchgraph.core.view.View;
  * Makes an origin's mirrors the cluster's own branches. No record moves: the layers are declared
  * writable and take their source's names, in one catalog update.
  */
-record Restorer(Gateway gateway, String origin) {
-  SnapshotList restore(Deadline deadline) {
+record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
+  RestoreResult restore(Deadline deadline) {
     CatalogView catalog = gateway.catalog().refresh(deadline);
     List<Copies.Held> copies = Copies.under(catalog, origin);
     List<Copies.Held> mirrors = copies.stream().filter(each -> !each.isHidden()).toList();
@@ -70,31 +72,63 @@ record Restorer(Gateway gateway, String origin) {
         && entity.getAfter().getContentSize() == 0;
   }
 
-  private SnapshotList convert(Catalog.Update update, List<Copies.Held> copies, long settledAt) {
+  private RestoreResult convert(Catalog.Update update, List<Copies.Held> copies, long settledAt) {
     if (!copies.equals(Copies.under(update, origin))
         || copies.stream().anyMatch(each -> !each.copy().getWriter().isEmpty())) {
       throw INVALID_ARGUMENT.because(
           "a sync into '" + origin + "/' is unfinished; apply the rest of its files first");
     }
+    ManifestReader backup = new ManifestReader(update.unguarded(), origin, manifests);
     long now = gateway.clock().now();
-    SnapshotList.Builder restored = SnapshotList.newBuilder();
+    RestoreResult.Builder restored = RestoreResult.newBuilder();
     for (Copies.Held copy : copies) {
-      Branch.Builder branch =
-          copy.branch().toBuilder().setMirror(false).clearPublished().setSettledAt(settledAt);
-      if (copy.isHidden()) {
-        branch.setDeletedAt(now);
+      Manifest.Entry entry = backup.entryOf(copy);
+      Copies.forget(update, copy.layer(), copy.copy());
+      Runs.succeed(update, copy.copy().getSource().getCluster());
+      copy.copy().getPredecessorsList().forEach(cluster -> Runs.succeed(update, cluster));
+      if (copy.isHidden() && entry.hasMirrorOf()) {
+        // Its own source's next sync goes on from it.
+        Copy.Builder mirror = copy.copy().toBuilder().clearPredecessors();
+        Copies.add(
+            update,
+            copy.layer(),
+            mirror.setOrigin(entry.getOrigin()).setSource(entry.getMirrorOf()));
+      } else if (copy.isHidden()) {
+        update.put(writable(update, copy, settledAt).setDeletedAt(now));
       } else {
-        takeName(update, ownName(copy));
-        branch.setName(ownName(copy));
+        String name = ownName(copy);
+        takeName(update, name);
+        Branch.Builder branch =
+            writable(update, copy, settledAt)
+                .setName(name)
+                .clearWriters()
+                .addAllWriters(entry.getWritersList());
+        update.put(Ages.at(update.unguarded(), now).expireIn(timeToLive(entry, now), branch));
+        SyncPins.pinRestored(update, copy.layer(), copy.last());
+        backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
         restored
-            .addSnapshotsBuilder()
-            .setName(branch.getName())
+            .addBranchesBuilder()
+            .setName(name)
             .setSnapshot(Snapshots.of(copy.layer(), settledAt));
       }
-      update.put(branch);
-      Copies.forget(update, copy.layer(), copy.copy());
     }
+    backup.pinBases(update);
     return restored.build();
+  }
+
+  /** A branch that has run out since gets the time that it had left, or it would go at once. */
+  private static long timeToLive(Manifest.Entry entry, long now) {
+    long end = entry.getExpiresAt();
+    return end == 0 ? 0 : Math.max(1, end - (end > now ? now : entry.getStamp()));
+  }
+
+  private static Branch.Builder writable(Catalog.Update update, Copies.Held copy, long settledAt) {
+    return copy.branch().toBuilder()
+        .setDescent(new Descents(update.unguarded()).of(copy.branch()))
+        .setRestoredAt(copy.last())
+        .setMirror(false)
+        .clearPublished()
+        .setSettledAt(settledAt);
   }
 
   private void takeName(Catalog.Update update, String name) {

@@ -5,17 +5,24 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
 import java.util.HexFormat;
+import java.util.List;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Roster;
 
 /** Facts about runs. */
 final class Runs {
   private static final int STOPS_MAX = 1_000_000;
+
+  private static final Table<Int64Value> PREDECESSORS =
+      new Table<>("predecessor", Int64Value.parser());
 
   private Runs() {}
 
@@ -41,6 +48,15 @@ final class Runs {
     return Hashing.xxh3_64().hashBytesToLong(Roster.clusterId(catalog).getBytes(UTF_8)) | 1;
   }
 
+  /** The clusters that this one was restored from, directly or not. */
+  static List<Long> predecessors(CatalogView catalog) {
+    return catalog.rows(PREDECESSORS, "").values().stream().map(Int64Value::getValue).toList();
+  }
+
+  static void succeed(Catalog.Update update, long predecessor) {
+    update.put(PREDECESSORS, Long.toHexString(predecessor), Int64Value.of(predecessor));
+  }
+
   static SourceBranch identity(long cluster, Branch branch) {
     return SourceBranch.newBuilder()
         .setCluster(cluster)
@@ -64,6 +80,8 @@ final class Runs {
             && Comparators.isInStrictOrder(run.getStopsList(), Long::compare);
     if (!sound) {
       throw INVALID_ARGUMENT.because("a run's stamps must rise from its base");
+    } else if (run.hasDescent() && run.getDescent().getOwnCount() == 0) {
+      throw INVALID_ARGUMENT.because("a run's descent must say where its commits were made");
     }
   }
 }

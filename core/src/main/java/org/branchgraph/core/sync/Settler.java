@@ -188,15 +188,17 @@ final class Settler {
       book(List.of(owing), Bookings::review);
       return;
     }
-    Run run =
+    Run.Builder run =
         Run.newBuilder()
             .setBranch(source)
             .setName(name.substring(origin.length() + 1))
             .setBase(source)
             .setBaseStamp(mirror.last())
-            .addStops(owing.last())
-            .build();
-    Arrival arrival = Arrival.of(catalog, origin, run);
+            .addStops(owing.last());
+    if (owing.branch().hasDescent()) {
+      run.setDescent(owing.branch().getDescent());
+    }
+    Arrival arrival = Arrival.of(catalog, origin, run.build());
     if (!arrival.isPlaced()) {
       book(List.of(arrival), (bookings, seen) -> bookings.takeOver(seen, mirror.layer()));
       arrival = arrival.in(gateway.catalog().view());

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.branchgraph.api.CutChunk;
 import org.branchgraph.api.CutChunkList;
@@ -92,13 +93,21 @@ final class Source {
       }
     }
     Planner planner = new Planner(catalog, retained, Runs.cluster(catalog), goals);
+    SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
+    Map<Snapshot, Long> kept = Map.of();
+    if (request.getBackup()) {
+      ManifestWriter backup = new ManifestWriter(catalog, goals, gateway.clock().now());
+      plan.setManifest(backup.manifest());
+      kept = backup.kept();
+    }
     List<SyncPlan.Wave> waves =
         request.hasHoldings()
             ? planner.forPartner(request.getHoldings())
-            : planner.forFiles(request.getSince(), branch -> SyncPins.everSent(catalog, branch));
+            : planner.forFiles(
+                request.getSince(), branch -> SyncPins.everSent(catalog, branch), kept);
     SyncPins pins = new SyncPins(update, request.getHoldings());
     waves.forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
-    return SyncPlan.newBuilder().addAllWaves(waves).addAllGoals(goals).build();
+    return plan.addAllWaves(waves).build();
   }
 
   Released release(Holdings holdings, Deadline deadline) {

@@ -3,7 +3,6 @@ package org.branchgraph.core.sync;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import org.branchgraph.api.Origin;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.api.Api;
@@ -50,19 +49,19 @@ public final class SyncApi {
         SyncTargetGrpc.getGetHoldingsMethod(),
         Caller.Role.PARTNER,
         (caller, asked, deadline) ->
-            Reports.holdings(gateway.catalog().refresh(deadline), origin(caller, asked)));
+            Reports.holdings(gateway.catalog().refresh(deadline), origin(caller, asked.getName())));
     api.serve(
         SyncTargetGrpc.getApplyChunksMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
-          String origin = origin(caller, request.getOrigin());
+          String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(deadline, () -> new Inbox(gateway).apply(origin, request, deadline));
         });
     api.serve(
         SyncTargetGrpc.getSettleMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
-          String origin = origin(caller, request.getOrigin());
+          String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
               deadline, () -> new Settler(gateway, origin, deadline).settle(request.getRunsList()));
         });
@@ -70,7 +69,8 @@ public final class SyncApi {
         SyncTargetGrpc.getRestoreMethod(),
         Caller.Role.ADMIN,
         (caller, asked, deadline) ->
-            new Restorer(gateway, origin(caller, asked)).restore(deadline));
+            new Restorer(gateway, origin(caller, asked.getOrigin()), asked.getManifestsList())
+                .restore(deadline));
     api.serve(
         SyncTargetGrpc.getGetSyncProgressMethod(),
         Caller.Role.READER,
@@ -78,10 +78,10 @@ public final class SyncApi {
   }
 
   /** A partner's token is good for its own name only. */
-  private static String origin(Caller caller, Origin asked) {
+  private static String origin(Caller caller, String asked) {
     boolean partner = caller.role() == Caller.Role.PARTNER;
     String usual = partner ? caller.user() : DEFAULT_ORIGIN;
-    String origin = asked.getName().isEmpty() ? usual : asked.getName();
+    String origin = asked.isEmpty() ? usual : asked;
     if (partner && !origin.equals(usual)) {
       throw DENIED.because(
           "this token may write only the mirrors under '" + usual + "/'; leave out --as");

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Run;
@@ -27,10 +28,13 @@ import org.branchgraph.core.runtime.Stamps;
 
 /**
  * The stamps that a source keeps readable for one partner, or for files: each run's last stamp,
- * which is the next run's base, and its other stamps while it is under way.
+ * which is the next run's base, its other stamps while it is under way, and those that the partner
+ * has forked or merged, which are bases when its work comes back.
  */
 final class SyncPins {
   private static final String OWNER = "/sync/";
+  private static final String FILES = "files/";
+  private static final String RESTORED = "restored/";
   private static final String BASE = "base/";
   private static final String STOP = "stop/";
 
@@ -56,12 +60,23 @@ final class SyncPins {
     infix =
         OWNER
             + (isForFiles()
-                ? "files/"
+                ? FILES
                 : Long.toHexString(holdings.getCluster()) + "." + holdings.getOrigin() + "/");
   }
 
   static boolean everSent(CatalogView catalog, Branch branch) {
     return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+  }
+
+  /** Whether this is the key of a pin for a partner that is synced directly. */
+  static boolean isForPartner(String key) {
+    return Pins.isOwnedBy(key, OWNER) && !Pins.isOwnedBy(key, OWNER + FILES);
+  }
+
+  /** The original may have gone on, and then its partners' forks last agree with it here. */
+  static void pinRestored(Catalog.Update update, int branch, long stamp) {
+    String key = branch + OWNER + RESTORED + BASE + HexFormat.of().toHexDigits(stamp);
+    update.put(Table.PINS, key, Pins.of(branch, stamp));
   }
 
   /** The pins of each partner, by its id and then by their keys. */
@@ -115,6 +130,8 @@ final class SyncPins {
     }
     Map<String, Pin> mine =
         Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), key -> Pins.isOwnedBy(key, infix));
+    Set<GlobalSnapshot> bases = Set.copyOf(holdings.getBasesList());
+    Descents descents = new Descents(update.unguarded());
     Map<Integer, Integer> newer = new HashMap<>();
     long recent = Ages.at(update.unguarded(), now).ago(GRACE);
     int released = 0;
@@ -125,7 +142,9 @@ final class SyncPins {
               && (isForFiles()
                   ? newer.merge(pin.getBranch(), 1, Integer::sum) <= EXPORTS_KEPT
                   : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
-      if (!kept && !needed.contains(pin)) {
+      if (!kept
+          && !needed.contains(pin)
+          && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
         update.remove(Table.PINS, entry.getKey());
         released++;
       }

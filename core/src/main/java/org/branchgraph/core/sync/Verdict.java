@@ -40,8 +40,7 @@ sealed interface Verdict {
     Copies.Held mirror = holder == null ? null : Copies.at(catalog, holder.getId());
     if (holder != null && mirror == null) {
       return new Clash("'" + name + "' exists and is no mirror; delete it, or sync with --as");
-    } else if (mirror != null
-        && mirror.copy().getSource().getCluster() != run.getBranch().getCluster()) {
+    } else if (mirror != null && !mirror.yieldsTo(run.getBranch(), run.getPredecessorsList())) {
       return new Clash("'" + name + "' mirrors another cluster; delete it, or sync with --as");
     }
     List<Copies.Held> copies = Copies.of(catalog, origin, run.getBranch());

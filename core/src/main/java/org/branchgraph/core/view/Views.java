@@ -113,10 +113,12 @@ public final class Views {
     requirePast(stamp);
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);
-    if (!pinned && stamp < clock.now() - catalog.view().retention()) {
+    boolean beforeRestore = stamp < branch.getRestoredAt();
+    if (!pinned && (beforeRestore || stamp < clock.now() - catalog.view().retention())) {
       CatalogView current = catalog.refresh(deadline);
       pinned = Pins.hold(current, branch.getId(), stamp);
-      if (!pinned && stamp < Ages.at(current, clock.now()).ago(current.retention())) {
+      if (!pinned
+          && (beforeRestore || stamp < Ages.at(current, clock.now()).ago(current.retention()))) {
         throw EXPIRED.because(
             "stamp " + stamp + " is past retention; a tag keeps a stamp for longer");
       }

@@ -208,7 +208,7 @@ class ChunkSetsTest {
           ByteString chunk = pair.export(0, 0, "main").chunks().getFirst();
           for (int at = 0; at < chunk.size(); at++) {
             byte[] damaged = chunk.toByteArray();
-            damaged[at] ^= 2;
+            damaged[at] ^= 1;
             assertThatThrownBy(() -> pair.apply(List.of(ByteString.copyFrom(damaged))))
                 .hasMessageContaining(at < 4 ? "is no chunk" : at == 4 ? "format 3" : "checksum");
           }
@@ -230,7 +230,7 @@ class ChunkSetsTest {
           pair.apply(pair.export(full.stamp(), 0, "*").chunks());
           pair.apply(full.chunks());
 
-          pair.partner.restore();
+          pair.partner.restore(List.of());
           assertThat(pair.target.branchNames()).containsExactly("main", "wet");
           assertThat(pair.target.branch("wet").info().getParent()).isEqualTo("main");
           for (Site site : List.of(pair.source, pair.target)) {
@@ -246,7 +246,8 @@ class ChunkSetsTest {
           pair.target.assertSound();
 
           pair.apply(full.chunks());
-          assertThat(ClientError.codeOf(pair.partner::restore)).isEqualTo(ErrorCode.ALREADY_EXISTS);
+          assertThat(ClientError.codeOf(() -> pair.partner.restore(List.of())))
+              .isEqualTo(ErrorCode.ALREADY_EXISTS);
         });
   }
 }

@@ -287,7 +287,7 @@ class SyncTest {
           pair.pump.sync(lab, "", main, 0, moved -> {});
           assertThat(ClientError.codeOf(() -> pair.pump.sync(lab, "origin", main, 0, moved -> {})))
               .isEqualTo(ErrorCode.DENIED);
-          assertThat(ClientError.codeOf(() -> new Partner(lab, "").restore()))
+          assertThat(ClientError.codeOf(() -> new Partner(lab, "").restore(List.of())))
               .isEqualTo(ErrorCode.DENIED);
           assertThat(pair.target.branchNames()).containsExactly("lab/main", "main");
         });

@@ -1,4 +1,4 @@
-package org.branchgraph.core.merge;
+package org.branchgraph.core.compare;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.Int64Value;
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param mergedAt the target's stamp from which it holds the snapshot; 0 while the merge is
  *     undecided, and for the pins of release 0.1.0
  */
-record BasePin(int source, long stamp, int target, long mergedAt) {
+public record BasePin(int source, long stamp, int target, long mergedAt) {
   /** Keyed as the pin is. */
   private static final Table<Int64Value> MERGED_AT = new Table<>("merged-at", Int64Value.parser());
 
-  static @Nullable BasePin in(CatalogView catalog, String key) {
+  public static @Nullable BasePin in(CatalogView catalog, String key) {
     Pin row = catalog.get(Table.PINS, key);
     if (row == null || !Pins.isOwnedBy(key, Pins.MERGE)) {
       return null;
@@ -31,20 +31,20 @@ record BasePin(int source, long stamp, int target, long mergedAt) {
   }
 
   /** How the keys of all pins from one branch to another begin. */
-  static String pair(int source, int target) {
+  public static String pair(int source, int target) {
     return source + Pins.MERGE + target + "/";
   }
 
-  String key() {
+  public String key() {
     return pair(source, target) + HexFormat.of().toHexDigits(stamp);
   }
 
-  void put(Catalog.Update update) {
+  public void put(Catalog.Update update) {
     update.put(Table.PINS, key(), Pins.of(source, stamp));
     update.put(MERGED_AT, key(), Int64Value.of(mergedAt));
   }
 
-  void remove(Catalog.Update update) {
+  public void remove(Catalog.Update update) {
     update.remove(Table.PINS, key());
     update.remove(MERGED_AT, key());
   }

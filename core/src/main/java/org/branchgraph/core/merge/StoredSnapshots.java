@@ -1,0 +1,95 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.view.View;
+
+/** Finds a snapshot on this cluster: in the branch that made it, or in any copy of that. */
+final class StoredSnapshots {
+  private final CatalogView catalog;
+  private final Descents descents;
+  private final Retained retained;
+  private final View near;
+  private final Supplier<ListMultimap<GlobalBranch, Branch>> copies =
+      Suppliers.memoize(this::findCopies);
+  private final Map<GlobalSnapshot, Optional<View>> found = new HashMap<>();
+
+  /** The given view's layers come first, since what two views share need not be compared. */
+  StoredSnapshots(CatalogView catalog, View near) {
+    this.catalog = catalog;
+    this.near = near;
+    descents = new Descents(catalog);
+    retained = new Retained(catalog);
+  }
+
+  Optional<View> view(GlobalSnapshot snapshot) {
+    return found.computeIfAbsent(snapshot, unused -> views(snapshot).findFirst());
+  }
+
+  boolean holds(Branch branch, long stamp) {
+    boolean erasable = branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon();
+    return erasable ? retained.isPinned(branch, stamp) : retained.holds(branch, stamp);
+  }
+
+  /** Whether it is of an earlier branch that had the id of one that is here now. */
+  boolean isOfEarlierBranch(GlobalSnapshot snapshot) {
+    Branch branch = catalog.branch(descents.localId(snapshot));
+    return branch != null && snapshot.getStamp() <= branch.getForkedAt();
+  }
+
+  String describe(GlobalSnapshot snapshot) {
+    String branch =
+        branchesOf(snapshot)
+            .map(Branch::getName)
+            .filter(name -> !name.isEmpty())
+            .findFirst()
+            .map(name -> "'" + name + "'")
+            .orElse(
+                descents.localId(snapshot) == 0 ? "another cluster's branch" : "a deleted branch");
+    return branch + " at stamp " + snapshot.getStamp();
+  }
+
+  /** One for each branch that has it. */
+  Stream<View> views(GlobalSnapshot snapshot) {
+    return branchesOf(snapshot)
+        .filter(branch -> holds(branch, snapshot.getStamp()))
+        .map(branch -> Snapshots.view(catalog, branch, snapshot.getStamp()));
+  }
+
+  private Stream<Branch> branchesOf(GlobalSnapshot snapshot) {
+    Stream<Branch> likely =
+        Stream.concat(
+                near.layers().stream().map(layer -> layer.id()),
+                Stream.of(descents.localId(snapshot)))
+            .map(catalog::branch)
+            .filter(Objects::nonNull);
+    Stream<Branch> others =
+        Stream.of(GlobalBranch.of(snapshot)).flatMap(each -> copies.get().get(each).stream());
+    return Stream.concat(likely, others)
+        .distinct()
+        .filter(branch -> snapshot.getStamp() > branch.getForkedAt())
+        .filter(branch -> descents.name(branch.getId(), snapshot.getStamp()).equals(snapshot));
+  }
+
+  private ListMultimap<GlobalBranch, Branch> findCopies() {
+    ListMultimap<GlobalBranch, Branch> all = ArrayListMultimap.create();
+    for (Branch copy : catalog.branches().filter(Descents::isCopied).toList()) {
+      descents.own(copy, Long.MAX_VALUE).forEach(end -> all.put(GlobalBranch.of(end), copy));
+    }
+    return all;
+  }
+}

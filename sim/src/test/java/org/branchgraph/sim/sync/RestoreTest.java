@@ -1,0 +1,129 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.branchgraph.sim.sync.History.play;
+
+import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.Tag;
+import org.branchgraph.sim.model.Graph;
+import org.junit.jupiter.api.Test;
+
+/** A restored cluster gives the answers that the original would have given. */
+class RestoreTest {
+  @Test
+  void randomHistoriesGoOnThroughTwoRestores() {
+    play(
+        20,
+        first -> {
+          History history = first;
+          for (int step = 1; step <= 90; step++) {
+            history.takeRandomStep();
+            if (step % 15 == 0) {
+              history.backUp();
+            }
+            if (step == 30 || step == 60) {
+              history = history.restored("restored" + step);
+            }
+          }
+          history.site.assertSound();
+        });
+  }
+
+  @Test
+  void tagsProtectionAndTimesToLiveComeBack() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          home.fork("main", "wet");
+          home.set("wet", "r0", 1);
+          Graph tagged = site.graph("wet");
+          Tag tag =
+              site.client.call(
+                  BranchesGrpc.getCreateTagMethod(),
+                  Tag.newBuilder().setBranch("wet").setName("v1").build());
+          home.set("wet", "r0", 2);
+          home.backUp();
+          var alter = AlterBranchRequest.newBuilder().setName("wet").setTtlMillis(86_400_000);
+          alter.getWritersBuilder().addUsers("hydrology");
+          BranchInfo before = site.client.call(BranchesGrpc.getAlterBranchMethod(), alter.build());
+          long untagged = site.populate("main", "more", 1);
+          home.backUp();
+
+          History restored = home.restored("restored");
+          assertThatThrownBy(() -> restored.site.branch("main").forkAt("past", untagged))
+              .hasMessageContaining("past retention");
+          restored.age();
+          BranchInfo after = restored.site.branch("wet").info();
+          assertThat(after.getWritersList()).containsExactly("hydrology");
+          assertThat(after.getExpiresUnixMillis()).isEqualTo(before.getExpiresUnixMillis());
+          BranchName wet = BranchName.newBuilder().setName("wet").build();
+          assertThat(restored.site.client.call(BranchesGrpc.getListTagsMethod(), wet).getTagsList())
+              .containsExactly(tag);
+          assertThat(Site.graph(restored.site.branch("wet").at(tag.getStamp()))).isEqualTo(tagged);
+        });
+  }
+
+  @Test
+  void restoredClusterGoesOnSyncingToAPartnerThatWasAheadAndTakesItsStudies() {
+    play(
+        4,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "early");
+          lab.set("early", "r0", 1);
+          lab.sync("early", home, "lab");
+          home.merge("lab/early", "main");
+          home.backUp();
+          home.set("main", "gauge", 1);
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "late");
+
+          History restored = home.restored("restored");
+          for (int round = 0; round < 2; round++) {
+            restored.editAtRandom("main");
+            restored.sync("main", lab, "basin");
+            assertThat(lab.site.digest("basin/main")).isEqualTo(restored.site.digest("main"));
+            restored.age();
+          }
+          lab.set("early", "r0", 0);
+          for (String study : new String[] {"early", "late"}) {
+            lab.editAtRandom(study);
+            lab.sync(study, restored, "lab");
+            restored.merge("lab/" + study, "main");
+          }
+          lab.site.assertSound();
+          restored.site.assertSound();
+          assertThatThrownBy(() -> home.sync("main", lab, "basin"))
+              .hasMessageContaining("mirrors another cluster");
+        });
+  }
+
+  @Test
+  void restoredPartnersStudyStillComesHome() {
+    play(
+        3,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "r0", 1);
+          lab.sync("study", home, "lab");
+          home.merge("lab/study", "main");
+          lab.backUp();
+
+          History restored = lab.restored("restored");
+          restored.set("study", "r0", 0);
+          home.editAtRandom("main");
+          home.sync("main", restored, "basin");
+          restored.merge("basin/main", "study");
+          restored.sync("study", home, "lab");
+          home.merge("lab/study", "main");
+        });
+  }
+}
