@@ -209,8 +209,10 @@ final class Proposer {
     }
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
-    ceiling = Math.max(ceiling, Math.max(wall.now() + CEILING_LEAD, closed + CEILING_LEAD_MIN));
-    Entry entry = open.setClosed(closed).setCeiling(ceiling).build();
+    long now = wall.now();
+    ceiling = Math.max(ceiling, Math.max(now + CEILING_LEAD, closed + CEILING_LEAD_MIN));
+    Entry entry =
+        open.setClosed(closed).setCeiling(ceiling).setAhead(Math.max(0, closed - now)).build();
     lastEntryNanos = lane.nanos();
     inFlight.add(
         new Proposal(entry, openApplied, wantedNanos + (lastEntryNanos - wantedNanos) / 2));

@@ -57,6 +57,11 @@ public final class Replica implements StateMachine {
   private final long openedNanos;
   private int restores;
 
+  /** The most that stamps have been ahead of the clock lately, and the last one that was. */
+  private long ahead;
+
+  private long aheadUntil;
+
   Replica(
       int id,
       Lane lane,
@@ -224,6 +229,11 @@ public final class Replica implements StateMachine {
     Leader leading = leader;
     Entry entry =
         leading == null ? Protos.parseShared(Entry.parser(), bytes, 0) : leading.proposer.oldest();
+    if (entry.getAhead() > Stamps.MILLISECOND) {
+      boolean continues = entry.getClosed() - entry.getAhead() <= aheadUntil;
+      ahead = Math.max(continues ? ahead : 0, entry.getAhead());
+      aheadUntil = entry.getClosed();
+    }
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
@@ -288,6 +298,11 @@ public final class Replica implements StateMachine {
     return lane.nanos() - openedNanos < REPLAY_MILLIS * 1_000_000
         && (!clock.isAgreed()
             || state.progress().getClosed() < clock.now() - REPLAY_MILLIS * Stamps.MILLISECOND);
+  }
+
+  /** See {@link ReadReply#getAhead}. */
+  long aheadAt(long stamp) {
+    return stamp <= aheadUntil ? ahead : 0;
   }
 
   @Nullable Leader leader() {

@@ -82,6 +82,7 @@ final class ReplicaReads {
         .setStamp(stamp)
         .addAllPages(pages)
         .setTookTurn(tookTurn)
+        .setAhead(replica.aheadAt(stamp))
         .setNewest(scan.newest())
         .setHorizon(replica.horizon().getReads())
         .setValidUntil(Math.max(stamp, Math.min(known, scan.validUntil())))

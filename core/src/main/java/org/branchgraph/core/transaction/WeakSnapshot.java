@@ -151,6 +151,7 @@ final class WeakSnapshot implements Snapshot {
         }
       }
     }
+    noteAge(reply.getAhead());
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     long horizon = Math.max(reply.getHorizon(), gateway.catalog().view().horizon());
     lowest = Math.max(lowest, Math.min(stamp, horizon));
@@ -182,7 +183,6 @@ final class WeakSnapshot implements Snapshot {
       ReadReply reply = gateway.reader().readLayerIfReachable(request.build(), deadline);
       stamp = reply.getStamp();
       oldest = stamp;
-      noteAge();
       if (reply.getValidUntil() >= stamp) {
         return reply;
       }
@@ -215,13 +215,17 @@ final class WeakSnapshot implements Snapshot {
     behindFence |= fenced;
     stamp = fallback;
     oldest = fallback;
-    noteAge();
     return true;
   }
 
-  private void noteAge() {
-    long millis = (takenAt - stamp) / Stamps.MILLISECOND;
-    ageMillis = takenAt == 0 ? Long.MAX_VALUE : Math.max(millis, stale ? STALE_AGE_MILLIS : 0);
+  private void noteAge(long ahead) {
+    // Before a large merge, the stamp is the present however old it is.
+    boolean present = !droppedBack && stamp == layers.branch().getReadableUntil();
+    long millis = present ? 0 : Math.ceilDiv(takenAt - stamp + ahead, Stamps.MILLISECOND);
+    ageMillis =
+        Math.max(
+            ageMillis,
+            takenAt == 0 ? Long.MAX_VALUE : Math.max(millis, stale ? STALE_AGE_MILLIS : 0));
   }
 
   /** By how much it may trail the moment at which it was taken. */

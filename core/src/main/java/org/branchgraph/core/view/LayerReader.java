@@ -87,6 +87,7 @@ final class LayerReader {
           .setTookTurn(all.getTookTurn() || reply.getTookTurn())
           .setNewest(Math.max(all.getNewest(), reply.getNewest()))
           .setHorizon(Math.max(all.getHorizon(), reply.getHorizon()))
+          .setAhead(Math.max(all.getAhead(), reply.getAhead()))
           .setValidUntil(Math.min(all.getValidUntil(), reply.getValidUntil()));
     }
     return all.addAllPages(Arrays.asList(pages)).build();

@@ -65,6 +65,22 @@ class FreshnessTest {
   }
 
   @Test
+  void theAgeCoversACommitWhoseStampWasAheadOfTheClock() {
+    Stage.play(
+        stage -> {
+          stage.commitAbove(stage.cluster.status().getNow() + 2 * Stamps.SECOND, stage.right, 1);
+          long acknowledged = stage.world.millis();
+          stage.world.sleep(stage.world.random().nextLong(200, 1500));
+          long began = stage.world.millis();
+          SimTransaction read = stage.via(0).weak();
+          read.get(stage.left);
+
+          assertThat(read.number(stage.right, "level")).isZero();
+          assertThat(read.snapshotAgeMillis()).isBetween(began - acknowledged, 5000L);
+        });
+  }
+
+  @Test
   void aClientCannotTakeAShardsClockIntoTheFuture() {
     Stage.play(
         stage -> {
