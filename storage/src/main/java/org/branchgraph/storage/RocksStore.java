@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
@@ -15,10 +16,7 @@ import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -38,15 +36,18 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
   private final WriteBuffer buffer;
   private final PositionScans positionScans;
+  private final Compactor compactor;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
-  private RocksStore(Tuning tuning, RocksDB db, List<ColumnFamilyHandle> handles) {
+  private RocksStore(
+      Tuning tuning, RocksDB db, List<ColumnFamilyHandle> handles, LongSupplier freeBytes) {
     this.tuning = tuning;
     this.db = db;
     for (int i = 0; i < handles.size(); i++) {
       families.put(Tuning.COLUMNS.get(i), handles.get(i));
     }
     positionScans = new PositionScans(options -> db.newIterator(family(Column.GRAPH), options));
+    compactor = new Compactor(db, freeBytes, positionScans::renew);
     BatchEncoder encoder = new BatchEncoder(column -> family(column).getID());
     buffer = new WriteBuffer(encoder, tuning.arenaBytes(), this::writeEncoded);
   }
@@ -59,6 +60,11 @@ public final class RocksStore implements Store, AutoCloseable {
    * @param filesMax how many it may keep open
    */
   public static RocksStore open(Path dir, long memoryBytes, int cores, int filesMax) {
+    return open(dir, memoryBytes, cores, filesMax, dir.toFile()::getUsableSpace);
+  }
+
+  static RocksStore open(
+      Path dir, long memoryBytes, int cores, int filesMax, LongSupplier freeBytes) {
     RocksDB.loadLibrary();
     Tuning tuning = new Tuning(memoryBytes, cores);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -67,7 +73,7 @@ public final class RocksStore implements Store, AutoCloseable {
       // Unbounded, every blob file would stay open, and each flush of content leaves one. Bounded
       // from the start, RocksDB would check only a few of its tables when it opens.
       db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(filesMax).build());
-      return new RocksStore(tuning, db, handles);
+      return new RocksStore(tuning, db, handles, freeBytes);
     } catch (RocksDBException e) {
       tuning.close();
       throw new IOError(e);
@@ -182,46 +188,11 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void reclaim(KeyRange range) {
     buffer.drain();
-    compact(range.column(), range.from(), range.to());
-    if (range.column() == Column.CONTENT) {
-      repackBlobs();
-    }
-  }
-
-  /**
-   * A blob file mixes the content of all shards, and goes only when the last of it is dead or has
-   * moved. Compactions move no blobs, so once much is dead this moves them all.
-   */
-  private synchronized void repackBlobs() {
-    ColumnFamilyHandle family = family(Column.CONTENT);
-    long dead = property(family, "live-blob-file-garbage-size");
-    if (dead > Tuning.DEAD_BLOBS_SHARE_MAX * property(family, "live-blob-file-size")) {
-      moveOldestBlobs(1);
-      try {
-        compact(Column.CONTENT, null, null);
-      } finally {
-        moveOldestBlobs(0);
-      }
-    }
-  }
-
-  private void moveOldestBlobs(double share) {
     try {
-      db.setOptions(
-          family(Column.CONTENT),
-          MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(share).build());
-    } catch (RocksDBException e) {
-      throw new IOError(e);
-    }
-  }
-
-  private void compact(Column column, byte @Nullable [] from, byte @Nullable [] to) {
-    try (CompactRangeOptions options =
-        new CompactRangeOptions()
-            .setExclusiveManualCompaction(false)
-            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
-      db.compactRange(family(column), from, to, options);
-      positionScans.renew();
+      compactor.compact(family(range.column()), range);
+      if (range.column() == Column.CONTENT) {
+        compactor.repack(family(Column.CONTENT));
+      }
     } catch (RocksDBException e) {
       throw new IOError(e);
     }

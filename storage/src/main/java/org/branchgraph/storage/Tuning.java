@@ -24,8 +24,6 @@ final class Tuning implements AutoCloseable {
   /** In the order of their families. RocksDB demands a default family, which serves as META. */
   static final List<Column> COLUMNS = List.of(Column.META, Column.GRAPH, Column.CONTENT);
 
-  static final double DEAD_BLOBS_SHARE_MAX = 0.35;
-
   private static final int POSITION_BYTES = Long.BYTES;
   private static final long MIB = 1 << 20;
   private static final int BUFFERS_PER_COLUMN = 4;
@@ -71,7 +69,9 @@ final class Tuning implements AutoCloseable {
         .setAllowConcurrentMemtableWrite(false)
         .setAvoidFlushDuringShutdown(true)
         .setAvoidUnnecessaryBlockingIO(true)
-        .setMaxBackgroundJobs(Math.clamp(cores, 2, 8))
+        // At least one for flushes, one for the Compactor, and one for the compactions that are
+        // due.
+        .setMaxBackgroundJobs(Math.clamp(cores, 3, 8))
         .setMaxFileOpeningThreads(Math.clamp(cores, 1, 8))
 
         // Steady writeback keeps a large flush from holding up the log's fsync.

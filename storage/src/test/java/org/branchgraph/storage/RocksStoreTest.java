@@ -19,6 +19,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -26,6 +28,8 @@ import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStoreTest {
   private static final int FILES_MAX = 256;
@@ -87,6 +91,59 @@ class RocksStoreTest {
       store.reclaim(all);
       assertThat(store.diskBytes()).isLessThan(1_000_000L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 40, 3 << 20})
+  void repacksContentInStepsThatFitTheDisk(long freeBytes) {
+    List<Long> sizes = new ArrayList<>();
+    var opened = new AtomicReference<RocksStore>();
+    LongSupplier free =
+        () -> {
+          sizes.add(opened.get().diskBytes());
+          return freeBytes;
+        };
+    try (RocksStore store = RocksStore.open(dir, 64 << 20, 1, FILES_MAX, free)) {
+      opened.set(store);
+      long full = fillAndDeleteHalf(store);
+      store.reclaim(KeyRange.ofPositions(Column.CONTENT, 0, 1 << 20));
+
+      assertThat(store.diskBytes()).isLessThan(full * 6 / 10);
+      // What a step frees is half of the files that it takes on.
+      for (int i = 1; i < sizes.size(); i++) {
+        assertThat(2 * (sizes.get(i - 1) - sizes.get(i)))
+            .isLessThan(Math.min(full / 10, freeBytes));
+      }
+      for (int i = 1; i < 4_000; i += 2) {
+        assertThat(store.get(Column.CONTENT, position(i))).hasSize(10_000);
+      }
+    }
+  }
+
+  @Test
+  void repacksNothingOnADiskWithoutRoomForIt() {
+    try (RocksStore store = RocksStore.open(dir, 64 << 20, 1, FILES_MAX, () -> 1 << 20)) {
+      long full = fillAndDeleteHalf(store);
+      store.reclaim(KeyRange.ofPositions(Column.CONTENT, 0, 1 << 20));
+      assertThat(store.diskBytes()).isGreaterThan(full * 9 / 10);
+    }
+  }
+
+  /** Leaves 40 blob files of a megabyte, each half dead. Returns the store's size. */
+  private long fillAndDeleteHalf(RocksStore store) {
+    Batch deletions = new Batch();
+    for (int file = 0; file < 40; file++) {
+      Batch batch = new Batch();
+      for (int i = 100 * file; i < 100 * (file + 1); i += 2) {
+        batch.put(Column.CONTENT, position(i), bytes(10_000));
+        batch.put(Column.CONTENT, position(i + 1), bytes(10_000));
+        deletions.delete(Column.CONTENT, position(i));
+      }
+      store.write(batch);
+      store.flush();
+    }
+    store.write(deletions);
+    return store.diskBytes();
   }
 
   @Test
