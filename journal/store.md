@@ -59,3 +59,20 @@ None of these was measured against its alternative; the reasons are from how Roc
   size cannot be asked by key range, so a range is given its share of the column's keys.
 - A cursor asks for the iterator's status whenever it ends. RocksDB reports a failed checksum by
   ending the iteration, which would otherwise read as "no more links".
+
+## Repacking content
+
+The first repacking was one compaction of all content. With two background jobs RocksDB has one slot for
+compactions, so level 0 of the graph filled up behind it, and no old blob file went before the end.
+It now runs in steps of a sixteenth, with a third job, and looks at the free space before each.
+
+On one core, with 1,885 MiB of content, 40% of it dead, and a writer that flushes every 300 KB; three runs of each, in turn:
+
+| | Slowest write | Batches written meanwhile | Peak size | Size afterwards | Time |
+| --- | --- | --- | --- | --- | --- |
+| One compaction | 1,607 to 2,875 ms | 515 to 520 | 1.60 times | 1,130 MiB | 5.2 to 8.2 s |
+| In steps | 36 to 66 ms | 2,952 to 3,186 | 1.04 times | 1,230 MiB | 7.3 to 7.9 s |
+
+Each step rewrites the content's tables as well, so a step moves at least as many bytes as those have. RocksDB can
+only empty the oldest files, not the deadest. Its own forced collection of blobs was not tried, since
+it needs ordinary compactions to move blobs again.

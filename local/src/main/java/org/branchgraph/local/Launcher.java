@@ -2,6 +2,7 @@ package org.branchgraph.local;
 
 import com.google.gson.GsonBuilder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,11 +32,22 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
     }
   }
 
-  /** Keeps the token of an existing client.json, since an admin may have replaced the first. */
+  /**
+   * Keeps the token of an existing client.json, since an admin may have replaced the first, but not
+   * its authority, which is replaced in the credentials.
+   */
   Config admin() {
     Path existing = layout.clientConfig();
-    return Config.load(Files.exists(existing) ? existing : credentials().resolve("client.json"))
-        .withNodes(addresses(spec.nodes()));
+    Config admin =
+        Config.load(Files.exists(existing) ? existing : credentials().resolve("client.json"))
+            .withNodes(addresses(spec.nodes()));
+    try {
+      return admin.ca().isEmpty()
+          ? admin
+          : admin.withCa(Files.readString(hostCredentials().resolve("ca.pem")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void writeClientConfig() throws IOException {
@@ -65,14 +77,13 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
 
   private List<String> arguments(int index) {
     Site site = spec.site();
-    String host = site == null ? LOOPBACK : site.address();
     List<String> seeds = site == null ? addresses(Math.min(SEEDS, spec.nodes())) : site.seeds();
     List<String> arguments = new ArrayList<>();
     arguments.add("node");
     arguments.addAll(List.of("--dir", layout.data(index).toString()));
     arguments.addAll(List.of("--listen", spec.addressOf(index)));
-    arguments.add("--name=" + (site == null ? Layout.name(index) : host + "-" + index));
-    arguments.add("--credentials=" + credentials().resolve("hosts").resolve(host));
+    arguments.add("--name=" + (site == null ? Layout.name(index) : site.address() + "-" + index));
+    arguments.add("--credentials=" + hostCredentials());
     arguments.add("--seeds=" + String.join(",", seeds));
     arguments.add("--replicas=" + spec.replicas());
     arguments.add("--retention=" + spec.retention());
@@ -89,6 +100,11 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
 
   private List<String> addresses(int count) {
     return IntStream.range(0, count).mapToObj(spec::addressOf).toList();
+  }
+
+  private Path hostCredentials() {
+    Site site = spec.site();
+    return credentials().resolve("hosts").resolve(site == null ? LOOPBACK : site.address());
   }
 
   private Path credentials() {

@@ -1,10 +1,14 @@
 package org.branchgraph.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.BaseEncoding;
+import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.branchgraph.server.front.TlsIdentity;
 import org.branchgraph.transport.Certificates;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * authority/    signs the hosts' certificates, and is needed by no node
+ * authority-*   the next or the former one, while it is being replaced
  * hosts/NAME/   what the nodes of one host need; the first host's also has the first token
  * client.json   what an admin's client needs
  * </pre>
@@ -28,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private static final String TOKEN = "admin.token";
   private static final int TOKEN_BYTES = 32;
+  private static final Gson JSON =
+      new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
 
   private record ClientJson(List<String> nodes, String token, @Nullable String ca) {}
 
@@ -40,7 +48,8 @@ public final class Credentials {
    * @return the folders of the new hosts
    */
   public static List<Path> issue(Path dir, List<Address> nodes) throws IOException {
-    Path authority = dir.resolve("authority");
+    Authorities authorities = new Authorities(dir);
+    Path authority = authorities.signing();
     if (!Files.exists(authority)) {
       if (Files.exists(dir.resolve("client.json"))) {
         throw new IOException(dir + " has a client.json but no authority; use another folder");
@@ -52,11 +61,48 @@ public final class Credentials {
     for (Address node : nodes) {
       Path folder = folderOf(dir, node);
       if (!Files.exists(folder.resolve(Certificates.NODE))) {
-        Certificates.issue(authority, folder, node.host());
+        equip(folder, authorities);
         issued.add(folder);
       }
     }
     return issued;
+  }
+
+  /**
+   * Takes one step in replacing the authority, and brings the hosts' folders and {@code
+   * client.json} into line.
+   *
+   * @return the folders of all hosts
+   */
+  public static List<Path> replaceAuthority(Path dir, Authorities.Step step) throws IOException {
+    Authorities authorities = new Authorities(dir);
+    authorities.take(step);
+    List<Path> hosts;
+    try (Stream<Path> files = Files.list(dir.resolve("hosts"))) {
+      hosts = files.filter(Files::isDirectory).sorted().toList();
+    }
+    for (Path host : hosts) {
+      equip(host, authorities);
+    }
+    Path config = dir.resolve("client.json");
+    if (Files.exists(config)) {
+      JsonObject client = JsonParser.parseString(Files.readString(config)).getAsJsonObject();
+      if (client.has("ca")) {
+        client.addProperty("ca", authorities.trusted());
+        replaceSecret(config, JSON.toJson(client));
+      }
+    }
+    return hosts;
+  }
+
+  /** A host that has no certificate of the signing authority gets one, with a new key. */
+  private static void equip(Path host, Authorities authorities) throws IOException {
+    if (!Certificates.isIssuedBy(authorities.signing(), host)) {
+      Files.deleteIfExists(host.resolve(Certificates.NODE));
+      Files.deleteIfExists(host.resolve(Certificates.NODE_KEY));
+      Certificates.issue(authorities.signing(), host, host.getFileName().toString());
+    }
+    replaceSecret(host.resolve(Certificates.AUTHORITY), authorities.trusted().strip());
   }
 
   static String adminToken(Path hostFolder) throws IOException {
@@ -97,8 +143,14 @@ public final class Credentials {
   public static void writeClientJson(Path file, List<String> nodes, String token, String ca)
       throws IOException {
     var client = new ClientJson(nodes, token, ca.isEmpty() ? null : ca);
-    writeSecret(
-        file, new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(client));
+    writeSecret(file, JSON.toJson(client));
+  }
+
+  private static void replaceSecret(Path file, String text) throws IOException {
+    Path partial = file.resolveSibling(file.getFileName() + ".new");
+    Files.deleteIfExists(partial);
+    writeSecret(partial, text);
+    Files.move(partial, file, ATOMIC_MOVE);
   }
 
   private static void writeSecret(Path file, String text) throws IOException {

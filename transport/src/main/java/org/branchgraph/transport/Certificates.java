@@ -39,11 +39,15 @@ import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -51,10 +55,12 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's proof that it belongs to a cluster: a certificate from that cluster's own authority,
- * which is the only one that the node trusts. Peers check no host names; clients may.
+ * A node's proof that it belongs to a cluster: a certificate from that cluster's own authority. The
+ * node trusts no other, except while that one is being replaced. Peers check no host names; clients
+ * may.
  */
 public final class Certificates {
   public static final String AUTHORITY = "ca.pem";
@@ -80,7 +86,7 @@ public final class Certificates {
     X500Name name = newName("Branchgraph cluster");
     Files.createDirectories(folder);
     write(folder.resolve(AUTHORITY_KEY), "PRIVATE KEY", keys.getPrivate().getEncoded());
-    write(folder.resolve(AUTHORITY), "CERTIFICATE", sign(name, keys, name, keys.getPrivate()));
+    write(folder.resolve(AUTHORITY), "CERTIFICATE", sign(name, keys, null, keys.getPrivate()));
   }
 
   /**
@@ -91,7 +97,7 @@ public final class Certificates {
   public static void issue(Path authorityFolder, Path nodeFolder, String... hosts)
       throws IOException {
     Path authority = authorityFolder.resolve(AUTHORITY);
-    X500Name issuer = read(authority, X509CertificateHolder.class).getSubject();
+    X509CertificateHolder issuer = read(authority, X509CertificateHolder.class);
     PrivateKeyInfo issuerKey = read(authorityFolder.resolve(AUTHORITY_KEY), PrivateKeyInfo.class);
     PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey(issuerKey);
     KeyPair keys = newKeys();
@@ -104,6 +110,16 @@ public final class Certificates {
     Path copy = Files.copy(authority, nodeFolder.resolve(AUTHORITY), REPLACE_EXISTING);
     force(copy);
     force(nodeFolder);
+  }
+
+  /** Whether the node's folder has a certificate of that authority. */
+  public static boolean isIssuedBy(Path authorityFolder, Path nodeFolder) throws IOException {
+    Path node = nodeFolder.resolve(NODE);
+    return Files.exists(node)
+        && read(node, X509CertificateHolder.class)
+            .getIssuer()
+            .equals(
+                read(authorityFolder.resolve(AUTHORITY), X509CertificateHolder.class).getSubject());
   }
 
   public static Certificates load(Path nodeFolder) throws IOException {
@@ -158,17 +174,45 @@ public final class Certificates {
     return new X500Name("CN=" + kind + " " + UUID.randomUUID());
   }
 
+  /**
+   * Strict verifiers, such as Python's from 3.13, demand the key identifiers and usages.
+   *
+   * @param issuer null for an authority, which signs its own
+   */
   private static byte[] sign(
-      X500Name subject, KeyPair keys, X500Name issuer, PrivateKey signer, String... hosts)
+      X500Name subject,
+      KeyPair keys,
+      @Nullable X509CertificateHolder issuer,
+      PrivateKey signer,
+      String... hosts)
       throws IOException {
     BigInteger serial = new BigInteger(120, new SecureRandom());
     Date from = Date.from(VALID_FROM);
     Date until = Date.from(VALID_UNTIL);
     try {
+      var identifiers = new JcaX509ExtensionUtils();
+      X500Name issuerName = issuer == null ? subject : issuer.getSubject();
       X509v3CertificateBuilder builder =
-          new JcaX509v3CertificateBuilder(issuer, serial, from, until, subject, keys.getPublic())
+          new JcaX509v3CertificateBuilder(
+                  issuerName, serial, from, until, subject, keys.getPublic())
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(issuer == null))
               .addExtension(
-                  Extension.basicConstraints, true, new BasicConstraints(subject.equals(issuer)));
+                  Extension.subjectKeyIdentifier,
+                  false,
+                  identifiers.createSubjectKeyIdentifier(keys.getPublic()));
+      if (issuer == null) {
+        builder.addExtension(
+            Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+      } else {
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        builder
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                identifiers.createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+      }
       if (hosts.length > 0) {
         GeneralName[] names =
             Stream.of(hosts).map(Certificates::hostName).toArray(GeneralName[]::new);
@@ -177,7 +221,7 @@ public final class Certificates {
       return builder
           .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))
           .getEncoded();
-    } catch (OperatorCreationException e) {
+    } catch (OperatorCreationException | GeneralSecurityException e) {
       throw new IOException("cannot sign a certificate", e);
     }
   }
