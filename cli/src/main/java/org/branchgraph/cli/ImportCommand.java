@@ -111,6 +111,12 @@ final class ImportCommand extends BulkCommand {
           "The files correct an earlier import: remove their sources' imported links that they do not list, and the props whose cells are empty.")
   private boolean replace;
 
+  @Option(
+      names = "--replace-all",
+      description =
+          "The same, and the files are all there is of their types: also delete the entities and imported links of those types that they do not list.")
+  private boolean replaceAll;
+
   @Option(names = "--add", description = "The files add to an earlier import: keep its links.")
   private boolean add;
 
@@ -240,6 +246,7 @@ final class ImportCommand extends BulkCommand {
     }
     Limits.checkName("type", options.type);
     Limits.checkName("link type", Objects.requireNonNullElse(options.linkType, ""));
+    replace |= replaceAll;
     if ((replace && add) || (decimalComma && decimalPoint)) {
       throw new Failure(
           "pass only one of "
@@ -249,7 +256,10 @@ final class ImportCommand extends BulkCommand {
       throw new Failure("--skip-lines cannot be negative, nor --comment empty");
     }
     options.header &= options.columns.isEmpty();
-    options.existing = replace ? Existing.REPLACE : add ? Existing.ADD : Existing.ASK;
+    options.existing =
+        replaceAll
+            ? Existing.REPLACE_ALL
+            : replace ? Existing.REPLACE : add ? Existing.ADD : Existing.ASK;
     options.decimalMark =
         decimalComma ? DecimalMark.COMMA : decimalPoint ? DecimalMark.POINT : null;
   }
@@ -267,13 +277,14 @@ final class ImportCommand extends BulkCommand {
         result,
         String.format(
             Locale.ROOT,
-            "Imported %s and %s, and attached %,d to root.%s%s",
+            "Imported %s and %s, and attached %,d to root.%s%s%s",
             Words.entities(result.entities()),
             Words.count(result.links(), "link"),
             result.attached(),
             result.skipped() == 0 ? "" : " Skipped " + Words.count(result.skipped(), "link") + ".",
             result.removed() == 0
                 ? ""
-                : " Removed " + Words.count(result.removed(), "old link") + "."));
+                : " Removed " + Words.count(result.removed(), "old link") + ".",
+            result.deleted() == 0 ? "" : " Deleted " + Words.entities(result.deleted()) + "."));
   }
 }

@@ -129,26 +129,52 @@ class ReimportTest {
   }
 
   @Test
+  void replacingAllRemovesTheRowsThatLeftTheTable() throws IOException {
+    succeeds(river("id,toid\na,b\nb,c\nc,\nd,c\n", "id", "toid", "--type", "Reach"));
+    succeeds(run("put", "g", "--type", "Gauge"));
+    succeeds(run("link", "g", "measures", "b", "--key", "k"));
+    String corrected = "id,toid\na,c\nc,\n";
+    assertThat(river(corrected, "id", "toid", "--type", "Reach", "--replace-all").err())
+        .contains("'b' is no longer in the files, but 'g' still links");
+    assertThat(links()).containsExactly("a>b", "b>c", "d>c", "g>b");
+    succeeds(run("link", "g", "measures", "b", "--key", "k", "--remove"));
+    succeeds(river(corrected, "id", "toid", "--type", "Reach", "--replace-all"));
+    assertThat(links()).containsExactly("a>c");
+    assertThat(ids()).containsExactlyInAnyOrder("a", "c", "g", "root");
+  }
+
+  @Test
+  void replacingAllLinksLeavesTheirEnds() throws IOException {
+    succeeds(links("a,b,1\nb,c,1\nd,c,1\n"));
+    succeeds(links("a,b,1\n", "--replace-all"));
+    assertThat(links()).containsExactly("a>b");
+    assertThat(ids()).hasSize(5);
+  }
+
+  @Test
+  void anIdThatWasLoadedAsItIsSpelledIsNotLoadedAgainBesideIt() throws IOException {
+    String table = "id,toid\n7,4e+05\n4e+05,8\n8,\n";
+    succeeds(river(table, "id", "toid", "--text-column", "id", "--text-column", "toid"));
+    assertThat(river(table, "id", "toid").err()).contains("'4e+05'", "--replace");
+    succeeds(river(table, "id", "toid", "--replace"));
+    assertThat(links()).containsExactly("400000>8", "7>400000");
+    assertThat(ids()).containsExactlyInAnyOrder("7", "8", "400000", "root");
+  }
+
+  @Test
   void putTakesNoCodeForANumber() {
     succeeds(run("put", "a", "code=12E456", "q=1e3"));
     assertThat(props("a")).isEqualTo(Map.of("code", "12E456", "q", 1000.0));
     assertThat(run("put", "a", "code=12E4").err()).contains("may be a code or a number");
   }
 
-  private Cli river(String text, String source, String target) throws IOException {
+  private Cli river(String text, String source, String target, Object... options)
+      throws IOException {
     Path table = file(text);
-    return run(
-        "import",
-        "--entities",
-        table,
-        "--links",
-        table,
-        "--source-column",
-        source,
-        "--target-column",
-        target,
-        "--link-type",
-        "flows_to");
+    Stream<Object> files = Stream.of("import", "--entities", table, "--links", table);
+    Stream<Object> columns =
+        Stream.of("--source-column", source, "--target-column", target, "--link-type", "flows_to");
+    return run(Stream.of(files, columns, Stream.of(options)).flatMap(part -> part).toArray());
   }
 
   private Cli links(String rows, Object... options) throws IOException {
@@ -168,6 +194,10 @@ class ReimportTest {
           tx.forEach(ids, _ -> {}, link -> all.add(link.source() + ">" + link.target()));
           return all.stream().sorted().toList();
         });
+  }
+
+  private List<String> ids() {
+    return branch.run(STRONG, tx -> tx.scan(null).map(entity -> entity.id()).toList());
   }
 
   private Map<String, Object> props(String id) {

@@ -43,7 +43,17 @@ final class BatchWriter {
     return allNew;
   }
 
-  void unlink(List<Link> links) {
+  void unlink(List<org.branchgraph.client.Link> old) {
+    List<Link> links =
+        Lists.transform(
+            old,
+            link ->
+                Link.newBuilder()
+                    .setSource(link.source())
+                    .setType(link.type())
+                    .setTarget(link.target())
+                    .setKey(link.key())
+                    .build());
     Batches.forEach(
         links.size(),
         number -> links.get(number).getSerializedSize(),

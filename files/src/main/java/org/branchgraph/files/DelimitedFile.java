@@ -44,6 +44,7 @@ final class DelimitedFile implements Table {
   private final Supplier<Map<Integer, IdSpelling>> spellings = Suppliers.memoize(this::surveyIds);
 
   private final BitSet respelled = new BitSet();
+  private final BitSet filled = new BitSet();
   private @Nullable Row lastRow;
 
   DelimitedFile(InputFile file) throws IOException {
@@ -104,11 +105,24 @@ final class DelimitedFile implements Table {
         .forEach(notes);
     if (lastRow != null) {
       checkForTotals(lastRow);
+      checkForEmptyEnd();
     }
   }
 
   private boolean startsWithRowNumbers() {
     return layout.rows(file).stream().allMatch(row -> row.cells().getFirst().matches("\\d*"));
+  }
+
+  /** Without a header, nothing else shows that delimiters were doubled to align the columns. */
+  private void checkForEmptyEnd() {
+    for (int i = 0; !options.header && i < columns.size() - 1; i++) {
+      if (columns.get(i).role().isEnd() && !filled.get(i)) {
+        throw file.error(
+            layout.line(),
+            "column %s is empty in every row; check --delimiter, --source-column and --target-column"
+                .formatted(title(i)));
+      }
+    }
   }
 
   private void checkForTotals(Row last) {
@@ -225,13 +239,14 @@ final class DelimitedFile implements Table {
         boolean empty = cell.isEmpty() || file.nulls().isProp(cell);
         row.setProp(column, empty ? null : value(i, cell, reader.isQuoted(i)));
       } else if (!cell.isEmpty() && column.role() != Role.IGNORED) {
-        row.setName(column, name(i, cell));
+        filled.set(i);
+        row.setName(column, name(i, cell, row.line));
       }
     }
     return row;
   }
 
-  private String name(int index, String cell) {
+  private String name(int index, String cell, long line) {
     Column column = columns.get(index);
     if (!column.role().isIdentity()
         || column.type() == CellType.TEXT
@@ -239,9 +254,15 @@ final class DelimitedFile implements Table {
         || (column.role().isEnd() && file.nulls().isEnd(cell))) {
       return cell;
     }
-    String id = Objects.requireNonNull(spellings.get().get(index)).id(cell);
+    IdSpelling spelling = Objects.requireNonNull(spellings.get().get(index));
+    String id = spelling.id(cell);
     if (!id.equals(cell)) {
       respelled.set(index);
+      if (!id.isEmpty() && column.role() != Role.KEY && !spelling.isAllPointZero()) {
+        file.findings()
+            .respelledIds()
+            .putIfAbsent(column.space() + cell, new Origin(file.path(), line));
+      }
     }
     return id;
   }

@@ -27,7 +27,7 @@ sealed interface Encoded {
    * @param hash of all but the far end, in which the rows of a river that splits differ
    * @param farEnd the column that names the other end of the row's link, if it is one too
    */
-  record EntityRow(long line, Id id, byte[] bytes, long hash, @Nullable Column farEnd)
+  record EntityRow(long line, Id id, String type, byte[] bytes, long hash, @Nullable Column farEnd)
       implements Encoded {}
 
   /** A row that names at most one end. An outlet links to nothing, but is an entity. */
@@ -82,7 +82,7 @@ sealed interface Encoded {
       compared = entity.clearProps().addAllProps(row.props).build().toByteArray();
     }
     long hash = IdHash.wide(compared, 0, compared.length);
-    return new EntityRow(row.line, Id.of(row.id), bytes, hash, farEnd);
+    return new EntityRow(row.line, Id.of(row.id), entity.getType(), bytes, hash, farEnd);
   }
 
   /**

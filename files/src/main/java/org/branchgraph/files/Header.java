@@ -79,7 +79,7 @@ final class Header {
       column = column.as(Role.IGNORED);
     }
     if (column.role() == Role.IGNORED || !name.equals(title)) {
-      file.foundColumns().add(title);
+      file.findings().columns().add(title);
     }
     return column;
   }
@@ -92,7 +92,7 @@ final class Header {
     String chosen = entities ? options.typeColumn : options.linkTypeColumn;
     boolean plain = column.name().equalsIgnoreCase("type");
     if (chosen == null ? plain && (entities || typeDescribesLinks(file)) : title.equals(chosen)) {
-      file.foundColumns().add(title);
+      file.findings().columns().add(title);
       return column.as(Role.TYPE);
     }
     return plain && !entities && file.isEntitiesAndLinks() ? column.as(Role.IGNORED) : column;
@@ -296,7 +296,7 @@ final class Header {
     index = index >= 0 ? index : written.indexOf(name);
     index = index >= 0 ? index : numbers(titles.size()).indexOf(name);
     if (index >= 0) {
-      file.foundColumns().add(name);
+      file.findings().columns().add(name);
     }
     return index;
   }

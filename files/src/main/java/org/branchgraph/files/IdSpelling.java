@@ -21,6 +21,7 @@ final class IdSpelling {
   private boolean words;
   private boolean fractions;
   private boolean wholeNumbers;
+  private boolean allPointZero = true;
 
   IdSpelling(String column, boolean numeric, boolean semicolons) {
     this.column = column;
@@ -28,10 +29,12 @@ final class IdSpelling {
     this.semicolons = semicolons;
   }
 
-  /** Whether the id is what the cell says, whatever else its column holds. */
+  /** Whether the id is what the cell says, whatever else its column holds. 12'104 is not. */
   static boolean isPlain(String cell) {
     return switch (Numerals.shape(cell)) {
-      case INTEGER, LARGE_INTEGER, CODE, TEXT, FLAG -> true;
+      case INTEGER, LARGE_INTEGER ->
+          cell.length() < 5 || Character.isDigit(cell.charAt(cell.length() - 4));
+      case CODE, TEXT, FLAG -> true;
       default -> false;
     };
   }
@@ -41,8 +44,14 @@ final class IdSpelling {
     BigDecimal number = Numerals.value(cell);
     Shape shape = Numerals.shape(cell);
     words |= shape == Shape.TEXT && !cell.equals(Outline.ROOT);
+    allPointZero &= cell.endsWith(".0");
     fractions |= number != null && !isWhole(number);
     wholeNumbers |= shape == Shape.CODE || (number != null && isWhole(number));
+  }
+
+  /** Whether no import has ever kept such a column's spelling, as all its ids end in ".0". */
+  boolean isAllPointZero() {
+    return allPointZero;
   }
 
   /** The id that a cell stands for, once all were added. Empty if it stands for none. */

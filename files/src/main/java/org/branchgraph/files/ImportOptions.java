@@ -32,7 +32,13 @@ public final class ImportOptions {
     ASK,
     ADD,
     /** Removes those whose source the files describe, and the props whose cells are empty. */
-    REPLACE
+    REPLACE,
+    /** Also removes all other imported links of the files' types, and entities of those types. */
+    REPLACE_ALL;
+
+    boolean replaces() {
+      return this == REPLACE || this == REPLACE_ALL;
+    }
   }
 
   /** How a cell holds a quote. */

@@ -4,6 +4,7 @@ import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -18,9 +20,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
-import org.branchgraph.api.Link;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.Link;
 import org.branchgraph.client.NotFoundException;
 
 /** Loads files into a branch. */
@@ -36,14 +38,17 @@ public final class Importer {
    * @param attached the links added from root
    * @param skipped the links left out for a missing end
    * @param removed the links of earlier imports that the files replace
+   * @param deleted the entities that they replace
    */
-  public record Result(long entities, long links, long attached, long skipped, long removed) {}
+  public record Result(
+      long entities, long links, long attached, long skipped, long removed, long deleted) {}
 
   private final Staging staging;
   private final Outline outline;
   private final ImportOptions options;
   private final Progress progress;
   private long removed;
+  private long deleted;
 
   private Importer(Staging staging, ImportOptions options, Progress progress) {
     this.staging = staging;
@@ -103,11 +108,18 @@ public final class Importer {
     var writer = new BatchWriter(workspace, checkpoint, progress);
     List<Integer> described =
         IntArrayList.toList(
-            IntStream.range(0, outline.size())
-                .filter(i -> (i == 0 || staging.isDeclared(i)) && reconciler.isDescribed(i)));
-    var removal = new FutureTask<Void>(() -> removeObsolete(reconciler, described, writer), null);
+            IntStream.range(1, outline.size())
+                .filter(staging::isDeclared)
+                .filter(reconciler::isDescribed));
+    reconciler.lookUp(reconciler.isDescribed(0) ? List.of(0) : List.of());
+    var leftovers = new Leftovers(staging, options.existing, workspace);
+    var removal =
+        new FutureTask<Void>(() -> removeObsolete(reconciler, described, leftovers, writer), null);
     // New entities have no links to compare, and creating them shows that they are new.
-    if (resumed || missing.size() < undeclared.size() || anyExists(workspace, described)) {
+    if (resumed
+        || reconciler.foundAny()
+        || !leftovers.isEmpty()
+        || anyExists(workspace, described)) {
       runOnce(removal);
     }
     checkpoint.begin(workspace.startStamp());
@@ -126,7 +138,8 @@ public final class Importer {
         links,
         attached,
         staging.links.size() - links,
-        removed);
+        removed,
+        deleted);
   }
 
   /** Looks at a sample, so that files are as a rule refused before anything is written. */
@@ -141,11 +154,19 @@ public final class Importer {
   }
 
   /** This goes before the entities are written, as their old props tell which links were theirs. */
-  private void removeObsolete(Reconciler reconciler, List<Integer> described, BatchWriter writer) {
+  private void removeObsolete(
+      Reconciler reconciler, List<Integer> described, Leftovers leftovers, BatchWriter writer) {
     reconciler.lookUp(inStoredOrder(described));
-    List<Link> obsolete = reconciler.obsolete();
-    writer.unlink(obsolete);
-    removed += obsolete.size();
+    Set<Link> obsolete = reconciler.obsolete();
+    leftovers.detach(obsolete);
+    List<Link> links = List.copyOf(Sets.union(obsolete, leftovers.links));
+    writer.unlink(links);
+    removed += links.stream().filter(link -> !LinkKeys.attaches(link)).count();
+    if (!leftovers.entities.isEmpty()) {
+      progress.begin("entities deleted", leftovers.entities.size());
+      writer.write(List.copyOf(leftovers.entities), id -> Edit.newBuilder().setDelete(id).build());
+    }
+    deleted += leftovers.entities.size();
   }
 
   /** Every caller waits for the task, and gets its failure. */

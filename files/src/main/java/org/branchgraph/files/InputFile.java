@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -26,7 +25,6 @@ import java.util.zip.ZipException;
  *
  * @param isEntitiesAndLinks whether the import reads it as both
  * @param isPart whether it is one of a data set's parts, which a program has cut
- * @param foundColumns collects the names in options for which any file has a column
  */
 record InputFile(
     Path path,
@@ -35,7 +33,7 @@ record InputFile(
     boolean isPart,
     ImportOptions options,
     Nulls nulls,
-    Set<String> foundColumns) {
+    Findings findings) {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
   private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
   private static final int BYTE_ORDER_MARK = 0xFEFF;

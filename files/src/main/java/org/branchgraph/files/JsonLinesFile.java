@@ -121,7 +121,7 @@ final class JsonLinesFile {
   /** The fields of an object become props with names such as {@code box.xmin}. */
   private void readField(String name, BiConsumer<String, Value> fields) throws IOException {
     if (file.options().ignoredColumns.contains(name)) {
-      file.foundColumns().add(name);
+      file.findings().columns().add(name);
       json.skipChildren();
       return;
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 record Layout(Dialect dialect, List<Line> lines, int start, List<String> titles) {
   private static final List<Character> DELIMITERS = List.of('\t', ',', ';', '|');
   private static final int LINES_SAMPLED = 200;
-  private static final Pattern COMMENT = Pattern.compile("#([\\s#].*)?|sep=.|\\s*");
+  private static final Pattern COMMENT = Pattern.compile("#([ #].*|\\s*)|sep=.|\\s*");
 
   /** Under the header, the USGS's RDB tables give each column's width and type. */
   private static final Pattern RDB_FORMAT = Pattern.compile("\\d+[sndSND]");

@@ -7,6 +7,8 @@ import java.util.List;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.api.ValueList;
+import org.branchgraph.client.Link;
+import org.branchgraph.client.Values;
 import org.branchgraph.files.ImportOptions.DecimalMark;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +54,24 @@ final class LinkKeys {
    * The key that a link's row would get now, or null if no import made its key. Links that are
    * stored may have a hash of their props' exact types.
    */
-  static @Nullable String renewed(String key, List<Prop> props) {
+  static @Nullable String renewed(Link link) {
+    if (attaches(link)) {
+      return null;
+    }
+    String key = link.key();
+    List<Prop> props = Values.encode(link.props());
     String hash = key.replaceFirst("-\\d+$", "");
     String now = of(props);
     boolean made =
         hash.equals(PLAIN) || hash.equals(now) || hash.equals(Long.toHexString(hash(props)));
     return made ? now + key.substring(hash.length()) : null;
+  }
+
+  /** The links that attach an import to root belong to no table. */
+  static boolean attaches(Link link) {
+    return link.source().equals(Outline.ROOT)
+        && link.type().equals("contains")
+        && link.props().isEmpty();
   }
 
   /** One value for 1, 1.0 and "1", and none for a gap. */

@@ -84,9 +84,9 @@ final class Reconciler {
   boolean isDescribed(int entity) {
     return staging.isSource(entity)
         || staging.farEnd(entity) != null
-        || (existing == Existing.REPLACE
-            && staging.isDeclared(entity)
-            && !staging.linkTypes.isEmpty());
+        || (!staging.linkTypes.isEmpty()
+            && (existing == Existing.REPLACE_ALL
+                || (existing == Existing.REPLACE && staging.isDeclared(entity))));
   }
 
   /**
@@ -123,7 +123,7 @@ final class Reconciler {
    *
    * @throws BadFileException if the files may either correct links or add to them
    */
-  List<org.branchgraph.api.Link> obsolete() {
+  Set<Link> obsolete() {
     List<Unlisted> kept =
         unlisted.stream()
             .filter(old -> !obsolete.contains(old.link()))
@@ -148,16 +148,12 @@ final class Reconciler {
                   quote(first.target()),
                   Progress.number(kept.size())));
     }
-    return obsolete.stream()
-        .map(
-            link ->
-                org.branchgraph.api.Link.newBuilder()
-                    .setSource(link.source())
-                    .setType(link.type())
-                    .setTarget(link.target())
-                    .setKey(link.key())
-                    .build())
-        .toList();
+    return obsolete;
+  }
+
+  /** Whether the entities read so far have any imported link that the files do not list. */
+  boolean foundAny() {
+    return !obsolete.isEmpty() || !unlisted.isEmpty();
   }
 
   /** Whether one of the files' links is on the branch just as it is. */
@@ -197,7 +193,7 @@ final class Reconciler {
     }
     List<Link> doubtful = new ArrayList<>();
     for (Link old : others) {
-      String key = renewedKey(old);
+      String key = LinkKeys.renewed(old);
       var twin = new Name(old.type(), old.target(), String.valueOf(key));
       if (key != null && listed.containsKey(twin)) {
         overlaps = true;
@@ -206,11 +202,11 @@ final class Reconciler {
       } else if (key != null && isRowsOwn(old, old.target(), found.entity(), named)) {
         fresh.clear(); // The row has replaced its own link, so it corrects no other.
         obsolete.add(old);
-      } else if (staging.linkTypes.contains(old.type()) && (key != null || staging.hasKeys)) {
+      } else if (staging.couldHaveLoaded(old)) {
         doubtful.add(old);
       }
     }
-    if (existing == Existing.REPLACE) {
+    if (existing.replaces()) {
       obsolete.addAll(doubtful);
     } else if (existing == Existing.ASK && !doubtful.isEmpty()) {
       findRivals(doubtful, fresh);
@@ -239,7 +235,7 @@ final class Reconciler {
                   .get()
                   .links(source)
                   .anyMatch(link -> Name.of(staging.link(link)).equals(Name.of(old)));
-      if (!listed && renewedKey(old) != null && isRowsOwn(old, old.source(), entity, named)) {
+      if (!listed && LinkKeys.renewed(old) != null && isRowsOwn(old, old.source(), entity, named)) {
         obsolete.add(old);
       }
     }
@@ -263,7 +259,7 @@ final class Reconciler {
           rivals.merge(new Name(name.type(), "", name.key()), link, Math::min);
         });
     for (Link old : doubtful) {
-      boolean made = renewedKey(old) != null;
+      boolean made = LinkKeys.renewed(old) != null;
       Integer alike =
           rivals.get(
               made ? new Name(old.type(), old.target(), "") : new Name(old.type(), "", old.key()));
@@ -274,15 +270,6 @@ final class Reconciler {
             new Unlisted(old, rivals.getOrDefault(new Name(old.type(), "", ""), -1), false));
       }
     }
-  }
-
-  /** The links that attach an import to root belong to no table. */
-  private static @Nullable String renewedKey(Link link) {
-    boolean attaches =
-        link.source().equals(Outline.ROOT)
-            && link.type().equals("contains")
-            && link.props().isEmpty();
-    return attaches ? null : LinkKeys.renewed(link.key(), Values.encode(link.props()));
   }
 
   private static Set<Value> meanings(@Nullable Object ids) {

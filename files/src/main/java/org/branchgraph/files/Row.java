@@ -111,7 +111,7 @@ final class Row {
       addProp(column.name(), value);
     } else if (file.kind() == Kind.ENTITIES
         && !column.name().isEmpty()
-        && (column.farEnd() != null || file.options().existing == ImportOptions.Existing.REPLACE)) {
+        && (column.farEnd() != null || file.options().existing.replaces())) {
       addProp(column.name(), Value.getDefaultInstance());
     }
   }

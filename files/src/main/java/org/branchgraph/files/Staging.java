@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,11 +43,13 @@ final class Staging implements AutoCloseable {
   /** The types of the files' links. */
   final Set<String> linkTypes = new HashSet<>();
 
+  final Set<String> entityTypes = new HashSet<>();
+  final Findings findings = new Findings();
+
   /** Whether any row gave its link's key. */
-  boolean hasKeys;
+  private boolean hasKeys;
 
   private final ImportOptions options;
-  private final Set<String> foundColumns = ConcurrentHashMap.newKeySet();
   private final BitSet sources = new BitSet();
   private final OwnLinks ownLinks = new OwnLinks();
   private final List<InputFile> files = new ArrayList<>();
@@ -107,7 +108,7 @@ final class Staging implements AutoCloseable {
     } finally {
       readers.shutdownNow();
     }
-    checkOptions();
+    checkOptions(progress);
     spools().forEach(Spool::seal);
     if (ownLinks.anySplits()) {
       var lists = new Spool();
@@ -134,8 +135,7 @@ final class Staging implements AutoCloseable {
       for (Path part : parts(path)) {
         boolean isPart = !part.equals(path) || Partition.isNamedAsPart(part);
         var file =
-            new InputFile(
-                part, kind, both.contains(whole(part)), isPart, options, nulls, foundColumns);
+            new InputFile(part, kind, both.contains(whole(part)), isPart, options, nulls, findings);
         files.add(file);
         tables.add(CompletableFuture.supplyAsync(file::open, readers));
       }
@@ -167,9 +167,13 @@ final class Staging implements AutoCloseable {
   }
 
   /** Refuses options that came to nothing. */
-  private void checkOptions() {
+  private void checkOptions(Progress progress) {
+    if (!options.type.isEmpty() && !entityTypes.isEmpty() && !entityTypes.contains(options.type)) {
+      progress.note(
+          "every row has a type of its own, so none gets --type; --rename type=NAME makes that column a prop");
+    }
     for (String name : options.optionalColumns()) {
-      if (!foundColumns.contains(name)) {
+      if (!findings.columns().contains(name)) {
         throw new BadFileException(
             lastFile(), "no file has the column %s that an option names".formatted(quote(name)));
       }
@@ -206,6 +210,13 @@ final class Staging implements AutoCloseable {
   /** What that column holds. */
   List<Object> farValue(int entity) {
     return ownLinks.values(entity, entities);
+  }
+
+  /** Whether a link on the branch may have come from files like these. */
+  boolean couldHaveLoaded(Link link) {
+    return linkTypes.contains(link.type())
+        && !LinkKeys.attaches(link)
+        && (hasKeys || LinkKeys.renewed(link) != null);
   }
 
   /** One of the files' links, by its number. */
@@ -274,6 +285,9 @@ final class Staging implements AutoCloseable {
     }
     additions.getLast().set(entities.getLast().size(), number == 0 || declared.get(number));
     declared.set(number);
+    if (number > 0) {
+      entityTypes.add(row.type());
+    }
     fileOf.set(number, current);
     lineOf.set(number, row.line());
     rowHashOf.set(number, row.hash());

@@ -41,6 +41,8 @@ class RealFilesTest {
             PLAIN,
             "7{q=1} 8{q=2} 400000{q=3} 10000000{q=4}"),
         row("id\n4.120000000000000000e+08\n007\n", PLAIN, "412000000{} 007{}"),
+        row("id\n12\u00A0104\n7\n", PLAIN, "12104{} 7{}"),
+        row("#\tid\n1\ta\n", PLAIN, "a{#=1}"),
         row("id\n1.0\n1.10\n", PLAIN, "1.0{} 1.10{}"),
         row("id\n12e4\nbeef\n12E456\n", PLAIN, "12e4{} beef{} 12E456{}"),
         row(
@@ -311,6 +313,16 @@ class RealFilesTest {
     assertThat(staged.links())
         .extracting(link -> link.props().get("share"))
         .containsExactly(0.75, 0.25);
+  }
+
+  @Test
+  void tabsThatAlignTheColumnsLoseNoLinksSilently() throws IOException {
+    options.header = false;
+    options.sourceColumn = "1";
+    options.targetColumn = "2";
+    options.links = List.of(file("101\t\t103\n102\t\t103\n"));
+    assertThatThrownBy(() -> Staged.of(options))
+        .hasMessageContaining("line 1: column '2' is empty in every row");
   }
 
   @Test
