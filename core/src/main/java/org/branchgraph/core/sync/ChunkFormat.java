@@ -15,6 +15,7 @@ import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Ranges;
+import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkFormat {
   private static final int MAGIC = 0x42475343;
 
-  /** Format 1 is the same without descents and markers. */
+  /** Format 1 is the same without descents, markers and sweeps. */
   private static final byte FORMAT = 2;
 
   private static final int HEAD_BYTES = Integer.BYTES + 1 + Integer.BYTES;
@@ -128,7 +129,9 @@ final class ChunkFormat {
   private static boolean isSound(Version record) throws InvalidProtocolBufferException {
     ByteString key = record.getKey();
     int texts = Keys.countTexts(key);
-    if (texts < 0 || !(Keys.part(key).isData() || Markers.isMarker(key)) || !isCanonical(key)) {
+    if (texts < 0
+        || !(Keys.part(key).isData() || Keys.part(key) == Part.CONDEMNED || Markers.isMarker(key))
+        || !isCanonical(key)) {
       return false;
     }
     Part part = Keys.part(key);
@@ -147,6 +150,7 @@ final class ChunkFormat {
           texts == 0
               && (!record.hasValue()
                   || Records.contentRef(record.getContent()).toByteString().equals(value));
+      case CONDEMNED -> texts == 0 && value.equals(Condemned.SWEPT);
       case MERGED -> !record.hasValue() || GlobalSnapshot.parseFrom(value).getCluster() != 0;
       default ->
           texts == 3 && Records.linkValue(LinkProps.parseFrom(value).getPropsList()).equals(value);

@@ -19,6 +19,7 @@ import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -66,7 +67,7 @@ final class Cutter {
     Trails found = trails(Bounds.records(span), recordsMax, deadline);
     Span within =
         Spans.between(span.getFrom(), Comparators.min(found.end(), span.getTo(), Spans.ORDER));
-    Trails taken = fill(withoutReceipts(found.list()), within, recordsMax);
+    Trails taken = fill(withoutLocal(found.list()), within, recordsMax);
     List<Version> records = new ArrayList<>();
     taken.list().forEach(trail -> records.addAll(trail.versions()));
     addContent(records, deadline);
@@ -81,13 +82,22 @@ final class Cutter {
   }
 
   private static boolean travels(Part part) {
-    return part.isData() || part == Part.MERGED;
+    return part.isData() || part == Part.MERGED || part == Part.CONDEMNED;
   }
 
-  private static List<Trail> withoutReceipts(List<Trail> trails) {
+  /** Merges on the copy need markers and sweeps, but neither receipts nor the collector's flags. */
+  private static List<Trail> withoutLocal(List<Trail> trails) {
     return trails.stream()
         .filter(trail -> Keys.part(trail.key()) != Part.MERGED || Markers.isMarker(trail.key()))
+        .map(trail -> Keys.part(trail.key()) == Part.CONDEMNED ? sweepsOf(trail) : trail)
+        .filter(trail -> !trail.versions().isEmpty())
         .toList();
+  }
+
+  private static Trail sweepsOf(Trail trail) {
+    List<Version> sweeps =
+        trail.versions().stream().filter(each -> each.getValue().equals(Condemned.SWEPT)).toList();
+    return new Trail(trail.key(), trail.before(), sweeps);
   }
 
   private Version withGlobalName(Version record) {

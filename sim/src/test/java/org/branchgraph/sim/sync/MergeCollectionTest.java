@@ -3,15 +3,20 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.branchgraph.api.AppliedChunk;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Origins;
+import org.branchgraph.pump.Partner;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
@@ -146,6 +151,75 @@ class MergeCollectionTest {
 
           assertThat(merges.mergeAnyWay("wet", "main").getConflictsList()).isEmpty();
           assertThat(site.graph("main").entities()).containsOnlyKeys("root", "valley", "x");
+        });
+  }
+
+  @Test
+  void whatAPartnerCollectedInItsStudyStaysAtHomeAndWhatItDeletedGoes() {
+    Pair.play(
+        6,
+        SPEC,
+        pair -> {
+          Merges home = new Merges(pair.source);
+          Merges partner = new Merges(pair.target);
+          home.draw("main", "root>pond");
+          pair.sync(3, "main");
+          pair.target.branch("origin/main").fork("study");
+          partner.draw("study", "root>dam>turbine>blade");
+          Pump back = new Pump(pair.target.client.remote(), pair.target.workers);
+          Runnable syncBack =
+              () ->
+                  back.sync(
+                      pair.source.client.remote(), "partner", List.of("study"), 3, moved -> {});
+          syncBack.run();
+          home.merge("partner/study", "main");
+          home.draw("main", "root>valley>dam");
+          List.of("dam", "pond").forEach(id -> partner.cut("study", "root", id));
+          pair.target.branch("study").write(tx -> tx.delete("pond"));
+          pair.target.age();
+          assertThat(pair.target.graph("study").entities()).containsOnlyKeys("root");
+          syncBack.run();
+          pair.source.age();
+
+          assertThat(home.mergeAnyWay("partner/study", "main").getConflictsList()).isEmpty();
+          Graph merged = pair.source.graph("main");
+          assertThat(merged.live()).containsExactly("blade", "dam", "root", "turbine", "valley");
+          assertThat(merged.entities()).doesNotContainKey("pond");
+          pair.source.assertSound();
+        });
+  }
+
+  @Test
+  void restoredBranchesStillKnowWhatWasCollected() {
+    Pair.play(
+        6,
+        SPEC,
+        pair -> {
+          Merges original = new Merges(pair.source);
+          pair.source.branch("main").fork("wet");
+          original.draw("wet", "root>a>b", "root>x>y");
+          original.merge("wet", "main");
+          original.draw("main", "root>valley>a");
+          original.cut("wet", "root", "a");
+          original.cut("main", "root", "x");
+          pair.source.age();
+          original.draw("wet", "root>hill>x");
+          List<ByteString> chunks = new ArrayList<>();
+          var backup =
+              pair.pump.backup(
+                  List.of("*"), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()));
+          Partner loader = new Partner(pair.target.client.remote(), Origins.RESTORING);
+          assertThat(
+                  loader.settle(loader.apply(chunks).stream().map(AppliedChunk::getRun).toList()))
+              .isEmpty();
+          loader.restore(List.of(backup.manifest()));
+          pair.target.age();
+
+          assertThat(new Merges(pair.target).mergeAnyWay("wet", "main").getConflictsList())
+              .isEmpty();
+          assertThat(pair.target.graph("main").live())
+              .containsExactly("a", "b", "hill", "root", "valley", "x", "y");
+          pair.target.assertSound();
         });
   }
 
