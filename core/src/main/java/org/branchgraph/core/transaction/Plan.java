@@ -27,6 +27,7 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.SetProps;
 import org.branchgraph.core.graph.Body;
+import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
@@ -356,7 +357,8 @@ final class Plan {
     List<Version> found = Pages.versions(page);
     // Even a put that changes nothing must leave a young record, or the sweep under way takes it.
     boolean condemned = Keys.part(found.getLast().getKey()) == Part.CONDEMNED;
-    if (condemned || !type.equals(entity.getType())) {
+    boolean flagged = condemned && found.getLast().getValue().equals(Condemned.FLAGGED);
+    if (flagged || !type.equals(entity.getType())) {
       Header header = Protos.parse(Header.parser(), found.getFirst().getValue());
       write(Records.header(id, type, header.getPropsList()));
     }
