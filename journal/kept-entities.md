@@ -55,3 +55,7 @@ reaches in 69 s, and a chain of 300 whose link from `root` was then removed.
 | The first pass after the upgrade, which kept them all, the chain too, and collected a later scratch entity | 85 s |
 | `release --all` | 57 s |
 | `gc run --dry-run`, over 3 million links | 5.6 s |
+
+`keep --connected-to` first asked for each entity's incoming links by itself, and found about 2,000 entities a second; 256
+threads in place of 16 did not help. With a thousand starts in one traversal it found all 2 million, and had kept 1.4 million, when
+the run was stopped at 150 s.

@@ -176,20 +176,20 @@ def test_being_kept_is_no_prop_and_ends_with_the_entity(branch: Branch) -> None:
     def read(id: str) -> Entity | None:
         return branch.run(lambda tx: tx.get(id), "strong")
 
-    branch.run(lambda tx: tx.create("a", "T", kept=True), "strong")
+    branch.run(lambda tx: tx.create("w", "T", kept=True), "strong")
     digest = branch.digest().digest
-    branch.run(lambda tx: tx.put("a", props={}), "strong")
-    assert read("a") == Entity("a", "T", {}, kept=True)
+    branch.run(lambda tx: tx.put("w", props={}), "strong")
+    assert read("w") == Entity("w", "T", {}, kept=True)
 
-    branch.run(lambda tx: tx.release("a"), "weak")
-    assert read("a") == Entity("a", "T", {})
+    branch.run(lambda tx: tx.release("w"), "weak")
+    assert read("w") == Entity("w", "T", {})
     assert branch.digest().digest == digest
 
-    branch.run(lambda tx: tx.keep("a"), "weak")
-    assert read("a") == Entity("a", "T", {}, kept=True)
+    branch.run(lambda tx: tx.keep("w"), "weak")
+    assert read("w") == Entity("w", "T", {}, kept=True)
     with branch.transaction("strong") as tx:
-        tx.delete("a")
-        tx.create("a", "T")
-    assert read("a") == Entity("a", "T", {})
+        tx.delete("w")
+        tx.create("w", "T")
+    assert read("w") == Entity("w", "T", {})
     with pytest.raises(branchgraph.NotFound):
         branch.run(lambda tx: tx.keep("missing"), "weak")

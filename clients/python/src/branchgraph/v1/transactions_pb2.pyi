@@ -284,17 +284,19 @@ class Stretch(_message.Message):
     def __init__(self, node: _Optional[str] = ..., **kwargs) -> None: ...
 
 class Traverse(_message.Message):
-    __slots__ = ["cursor", "incoming", "limit", "max_depth", "start", "type"]
+    __slots__ = ["cursor", "incoming", "limit", "max_depth", "other_starts", "start", "type"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     INCOMING_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     MAX_DEPTH_FIELD_NUMBER: _ClassVar[int]
+    OTHER_STARTS_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     cursor: int
     incoming: bool
     limit: int
     max_depth: int
+    other_starts: _containers.RepeatedScalarFieldContainer[str]
     start: str
     type: str
-    def __init__(self, start: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., max_depth: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[int] = ...) -> None: ...
+    def __init__(self, start: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., max_depth: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[int] = ..., other_starts: _Optional[_Iterable[str]] = ...) -> None: ...

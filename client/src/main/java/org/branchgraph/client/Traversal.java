@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.util.List;
 import org.branchgraph.api.Traverse;
 
 /** A breadth-first walk, such as {@code Traversal.in("reach/1").type("flows_to").maxDepth(3)}. */
@@ -18,6 +19,12 @@ public final class Traversal {
   /** Follows links from target to source. */
   public static Traversal in(String start) {
     return new Traversal(Traverse.newBuilder().setStart(Edits.id(start)).setIncoming(true));
+  }
+
+  /** Walks from these entities as well, and leaves them out as it does the start. */
+  public Traversal alsoFrom(List<String> starts) {
+    starts.forEach(Edits::id);
+    return new Traversal(request.toBuilder().addAllOtherStarts(starts));
   }
 
   /** Follows only links of this type. */

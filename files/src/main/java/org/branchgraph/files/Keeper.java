@@ -16,9 +16,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
-import org.branchgraph.client.LinkedEntity;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.client.Traversal;
 import org.branchgraph.pump.Workers;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Keeper {
   private static final int THREADS = 16;
   private static final int IDS_PER_COMMIT = 2_000;
-  private static final int IDS_PER_STEP = 100;
+  private static final int IDS_PER_STEP = 1_000;
   private static final int TRIES_MAX = 3;
 
   /** Which entities are meant, given some ids. Root never is. */
@@ -91,7 +91,7 @@ public final class Keeper {
     }
   }
 
-  /** Not a traversal, which has to fit in a node's memory and follows links one way. */
+  /** A level at a time, since a whole traversal must fit in a node's memory and goes one way. */
   private Iterator<String> walk(List<String> starts, boolean bothWays) {
     Set<String> seen = ConcurrentHashMap.newKeySet();
     seen.addAll(starts);
@@ -114,14 +114,13 @@ public final class Keeper {
 
   private static Stream<String> neighbours(
       Transaction transaction, List<String> ids, boolean bothWays) {
-    Stream.Builder<String> found = Stream.builder();
-    for (Optional<LinkedEntity> entity : transaction.getLinked(ids, false)) {
-      entity.ifPresent(linked -> linked.links().forEach(link -> found.add(link.target())));
-    }
+    String first = ids.getFirst();
+    List<String> found = new ArrayList<>();
+    transaction.traverse(Traversal.out(first).alsoFrom(ids).maxDepth(1)).forEach(found::add);
     if (bothWays) {
-      ids.forEach(id -> transaction.linksTo(id).forEach(link -> found.add(link.source())));
+      transaction.traverse(Traversal.in(first).alsoFrom(ids).maxDepth(1)).forEach(found::add);
     }
-    return found.build();
+    return found.stream();
   }
 
   /** Passes over the entities that are gone, or are as they should be. Counts the others. */

@@ -26,6 +26,7 @@ final class Traversal {
   private final Traverse query;
   private final TraversalMemory memory;
   private final long limit;
+  private final long starts;
   private final Set<String> seen = new HashSet<>();
   private final Deque<Span> level = new ArrayDeque<>();
   private final List<String> nextLevel = new ArrayList<>();
@@ -34,13 +35,18 @@ final class Traversal {
 
   Traversal(GraphReader reader, Traverse query, TraversalMemory memory) {
     Limits.checkId(query.getStart());
+    query.getOtherStartsList().forEach(Limits::checkId);
     Limits.checkName("link type", query.getType());
     this.reader = reader;
     this.query = query;
     this.memory = memory;
     limit = query.getLimit() <= 0 ? Long.MAX_VALUE : query.getLimit();
+    heldBytes = query.getOtherStartsList().stream().mapToLong(Traversal::bytesFor).sum();
+    memory.take(0, heldBytes);
     seen.add(query.getStart());
     nextLevel.add(query.getStart());
+    query.getOtherStartsList().stream().filter(seen::add).forEach(nextLevel::add);
+    starts = seen.size();
     descend();
   }
 
@@ -85,7 +91,7 @@ final class Traversal {
         if (seen.add(id)) {
           found.addIds(id);
           nextLevel.add(id);
-          bytes += OVERHEAD_BYTES_PER_ID + (long) BYTES_PER_CHARACTER * id.length();
+          bytes += bytesFor(id);
         }
       }
       Span rest = Spans.after(spans.get(i), pages.get(i));
@@ -97,6 +103,10 @@ final class Traversal {
     heldBytes += bytes;
   }
 
+  private static long bytesFor(String id) {
+    return OVERHEAD_BYTES_PER_ID + (long) BYTES_PER_CHARACTER * id.length();
+  }
+
   private void descend() {
     if (!query.hasMaxDepth() || ++depth <= Integer.toUnsignedLong(query.getMaxDepth())) {
       String type = query.hasType() ? query.getType() : null;
@@ -106,6 +116,6 @@ final class Traversal {
   }
 
   private long reached() {
-    return seen.size() - 1L;
+    return seen.size() - starts;
   }
 }
