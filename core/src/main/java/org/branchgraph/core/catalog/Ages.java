@@ -86,10 +86,15 @@ public final class Ages {
 
   /** All stamps below this one are at least so old. */
   public long ago(long age) {
-    long stamp = now - age;
+    return before(now, age);
+  }
+
+  /** All stamps below this one were at least so old at a moment of the past. */
+  public long before(long moment, long age) {
+    long stamp = moment - age;
     for (Gap gap : gaps.reversed()) {
-      if (stamp < gap.getTo()) {
-        stamp -= length(gap);
+      if (stamp < gap.getTo() && gap.getFrom() < moment) {
+        stamp -= Math.min(gap.getTo(), moment) - gap.getFrom();
       }
     }
     return stamp;

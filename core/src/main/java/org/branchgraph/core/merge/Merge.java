@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.catalog.Ages;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,7 +206,8 @@ final class Merge {
     Edits edits = new Edits(outcome);
     try (Memory memory = new Memory(gateway.traversalMemory())) {
       long retention = gateway.catalog().view().retention();
-      ThreeWay threeWay = new ThreeWay(sides, conflicts, edits, memory, retention);
+      Ages ages = gateway.ages();
+      ThreeWay threeWay = new ThreeWay(sides, conflicts, edits, memory, sweptAt -> ages.before(sweptAt, retention));
       for (int i = 0; i < views.size(); i++) {
         int base = i;
         Parallel.forEach(

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -27,16 +28,19 @@ final class Recovery {
   private final Fates fates;
   private final Edits edits;
   private final Memory memory;
-  private final long retention;
+
+  /** For the stamp of a sweep, the one up to which records were old enough for it. */
+  private final LongUnaryOperator oldAt;
+
   private final Set<String> needed = new HashSet<>();
   private final Deque<String> open = new ArrayDeque<>();
 
-  Recovery(Sides sides, Fates fates, Edits edits, Memory memory, long retention) {
+  Recovery(Sides sides, Fates fates, Edits edits, Memory memory, LongUnaryOperator oldAt) {
     this.sides = sides;
     this.fates = fates;
     this.edits = edits;
     this.memory = memory;
-    this.retention = retention;
+    this.oldAt = oldAt;
   }
 
   void need(String id) {
@@ -56,7 +60,7 @@ final class Recovery {
     Set<String> notInBase = sides.base().missing(ids);
     Iterator<List<Version>> records = sides.source().read(spans).iterator();
     for (String id : ids) {
-      long old = verdicts.getOrDefault(id, Verdict.UNDISPUTED).sweptAt() - retention;
+      long old = oldAt.applyAsLong(verdicts.getOrDefault(id, Verdict.UNDISPUTED).sweptAt());
       if (records.next().stream()
           .anyMatch(
               each ->

@@ -2,6 +2,7 @@ package org.branchgraph.core.merge;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -49,13 +50,13 @@ final class ThreeWay {
   private final Fates fates;
   private final Recovery recovery;
 
-  ThreeWay(Sides sides, Conflicts conflicts, Edits edits, Memory memory, long retention) {
+  ThreeWay(Sides sides, Conflicts conflicts, Edits edits, Memory memory, LongUnaryOperator oldAt) {
     this.sides = sides;
     this.conflicts = conflicts;
     this.edits = edits;
     fields = new Fields(sides.sourceWins(), conflicts, edits);
     fates = new Fates(sides);
-    recovery = new Recovery(sides, fates, edits, memory, retention);
+    recovery = new Recovery(sides, fates, edits, memory, oldAt);
   }
 
   void decide(Difference.Slice changes) {

@@ -28,6 +28,7 @@ class AgesTest {
 
       Ages ages = Ages.at(catalog, now);
       assertThat(ages.ago(stops * 5 * SECOND + 1)).isEqualTo(START - 1);
+      assertThat(ages.before(restart - SECOND, (stops - 1) * 5 * SECOND + 1)).isEqualTo(START - 1);
       assertThat(ages.ago(SECOND)).isEqualTo(now - SECOND);
       assertThat(ages.expiry(mortal) - now).isEqualTo(HOUR - stops * 5 * SECOND);
     }
