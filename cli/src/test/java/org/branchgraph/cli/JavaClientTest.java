@@ -269,6 +269,18 @@ class JavaClientTest {
   }
 
   @Test
+  void aWeakReadSeesTheClientsOwnMerge() {
+    Branch fork = branch.fork(branch.name() + "-fork");
+    var request = MergeRequest.newBuilder().setSource(fork.name()).setTarget(branch.name());
+    for (long flow = 2; flow < 30; flow++) {
+      write(fork, tx -> tx.add("a", Map.of("flow", 1)));
+      db.merge(request.setRequestId(fork.latestStamp()).build(), progress -> {});
+      assertThat(branch.read("a", false).orElseThrow().entity().props())
+          .containsEntry("flow", flow);
+    }
+  }
+
+  @Test
   void everyCallThroughADeletedBranchsHandleFails() {
     Branch other = branch.fork(branch.name() + "-other");
     db.deleteBranch(branch.name());

@@ -20,6 +20,7 @@ import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.FindStampRequest;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Revision;
@@ -220,10 +221,16 @@ public final class Branch {
 
   /** With any of a request's options, such as {@code allow_unrelated} or {@code dry_run}. */
   public MergeResult mergeInto(Branch target, MergeRequest options) {
-    var request = options.toBuilder().setSource(ref()).setTarget(target.ref());
+    var request = options.toBuilder().setSource(ref());
     request.setRequestId(Database.newRequestId());
-    MergeResult result = database.merge(request.build(), progress -> {});
-    target.route.committed(result.getStamp());
+    return target.takeMerge(request.build(), progress -> {});
+  }
+
+  /** Merges into this branch. The merge counts as one of the client's own commits. */
+  MergeResult takeMerge(MergeRequest request, Consumer<MergeProgress> progress) {
+    MergeResult result =
+        Database.merge(database::call, request.toBuilder().setTarget(ref()).build(), progress);
+    route.committed(result.getStamp());
     return result;
   }
 

@@ -197,7 +197,7 @@ public final class Database implements AutoCloseable {
 
   /** As {@link Branch#mergeInto}, with all options. The request must have a random id. */
   public MergeResult merge(MergeRequest request, Consumer<MergeProgress> progress) {
-    return merge(this::call, request, progress);
+    return branch(request.getTarget()).takeMerge(request, progress);
   }
 
   static MergeResult merge(Remote remote, MergeRequest request, Consumer<MergeProgress> progress) {

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;

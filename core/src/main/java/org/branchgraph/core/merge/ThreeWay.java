@@ -2,7 +2,6 @@ package org.branchgraph.core.merge;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.branchgraph.api.EntityChange;
