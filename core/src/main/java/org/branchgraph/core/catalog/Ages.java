@@ -22,6 +22,7 @@ public final class Ages {
   private static final int GAPS_MAX = 100;
 
   private final long now;
+  private final long seen;
   private final List<Gap> gaps;
   private final boolean inGap;
 
@@ -29,7 +30,7 @@ public final class Ages {
     this.now = now;
     Gaps recorded = catalog.get(GAPS, "");
     gaps = new ArrayList<>(recorded == null ? List.of() : recorded.getGapsList());
-    long seen = lastHeartbeat(catalog);
+    seen = lastHeartbeat(catalog);
     inGap = seen != 0 && now - seen > period(catalog) + LATENESS_MAX;
     if (inGap) {
       gaps.add(Gap.newBuilder().setFrom(seen).setTo(now).build());
@@ -91,6 +92,9 @@ public final class Ages {
 
   /** All stamps below this one were at least so old at a moment of the past. */
   public long before(long moment, long age) {
+    if (seen == 0) {
+      return 0; // A crash can take a node's copy back to before it knew any time.
+    }
     long stamp = moment - age;
     for (Gap gap : gaps.reversed()) {
       if (stamp < gap.getTo() && gap.getFrom() < moment) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
@@ -50,6 +51,7 @@ public final class Charter {
               .setFirstIncarnation(FIRST_INCARNATION)
               .setLastIncarnation(FIRST_INCARNATION));
     }
+    Ages.beat(update, stamp);
     update.put(Branch.newBuilder().setId(MAIN_ID).setName(MAIN));
 
     int mainShards = orElse(rules.getMainShards(), Math.min(nodes.size(), MAIN_SHARDS_MAX));

@@ -55,6 +55,11 @@ final class NodeState {
     put(TIME, Longs.toByteArray(stamp));
   }
 
+  void setTimeDurably(long stamp) {
+    setTime(stamp);
+    store.flush();
+  }
+
   List<Tenancy> tenancies() {
     List<Tenancy> all = new ArrayList<>();
     store.forEachValue(

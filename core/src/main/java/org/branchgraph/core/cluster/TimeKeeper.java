@@ -161,6 +161,10 @@ final class TimeKeeper {
   }
 
   private void set(long offset) {
+    if (clock.own() + offset - state.time() > DRIFT_RANGE) {
+      // Stamps from after a leap may be logged before its first heartbeat.
+      state.setTimeDurably(clock.own() + offset);
+    }
     adopt(offset);
     clock.markAgreed();
     settled.complete(DONE);

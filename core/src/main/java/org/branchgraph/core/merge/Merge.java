@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.catalog.Ages;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
@@ -207,7 +207,8 @@ final class Merge {
     try (Memory memory = new Memory(gateway.traversalMemory())) {
       long retention = gateway.catalog().view().retention();
       Ages ages = gateway.ages();
-      ThreeWay threeWay = new ThreeWay(sides, conflicts, edits, memory, sweptAt -> ages.before(sweptAt, retention));
+      ThreeWay threeWay =
+          new ThreeWay(sides, conflicts, edits, memory, sweptAt -> ages.before(sweptAt, retention));
       for (int i = 0; i < views.size(); i++) {
         int base = i;
         Parallel.forEach(

@@ -43,6 +43,11 @@ class AgesTest {
   }
 
   @Test
+  void aCopyThatKnowsNoTimeCallsNothingOld() {
+    assertThat(Ages.at(catalog, START).ago(SECOND)).isZero();
+  }
+
+  @Test
   void aJumpOfTheWallClocksOutlastsTheSmallStepsOfADrift() {
     for (int step = 0; step < 1000; step++) {
       long from = START + step * HOUR;
