@@ -224,10 +224,12 @@ final class History {
         request(source, target)
             .setPrefer(prefer)
             .setPieceRecords(site.world.pick(List.of(0, 0, 0, 2)));
-    Set<String> reported =
-        send(site, request).getConflictsList().stream()
-            .map(History::fact)
-            .collect(Collectors.toSet());
+    List<MergeConflict> listed = send(site, request).getConflictsList();
+    Set<String> reported = listed.stream().map(History::fact).collect(Collectors.toSet());
+    // A mirror may lack the stamp that would show two bases to be one.
+    boolean maySplitBase =
+        heads.keySet().stream().anyMatch(History::isMirror)
+            && listed.stream().anyMatch(each -> each.getBase().contains("bases differ"));
 
     Commit from = head(source);
     Commit into = head(target);
@@ -239,7 +241,7 @@ final class History {
       Long ours = requireNonNull(from.facts.get(fact));
       Long theirs = requireNonNull(into.facts.get(fact));
       // Only where the bases differ may there be a conflict that Git would not have.
-      boolean wary = reported.contains(fact) && differ(bases, fact);
+      boolean wary = reported.contains(fact) && (differ(bases, fact) || maySplitBase);
       if (!ours.equals(theirs) && (wary || !ours.equals(base.get(fact)))) {
         boolean clean = !wary && theirs.equals(base.get(fact));
         merged.put(fact, clean || prefer == Side.SOURCE ? ours : theirs);
