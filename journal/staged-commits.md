@@ -57,4 +57,5 @@ lets small ones add up without end.
 Entities that are already too large are folded as a stream. A digest hashed an entity's props in the order of their names, which
 is not the order of their keys. Above 32 MiB it now sums a hash of each, so those entities' digests differ from the first release's.
 With 320 props of 1 MiB, stored by that release: digest 3.8 s, check 10 s, sync 13 s, and removing 310 of them 0.8 s.
-Reading such an entity whole is refused. Paging through one entity's props would have needed a change in every client, for data that can no longer be made.
+At first, reading such an entity was refused, but then one of them kept its whole branch from being scanned or exported. The clients now
+fetch its props in pages.

@@ -117,6 +117,18 @@ def test_the_largest_content_and_a_transaction_near_its_limit(branch: Branch) ->
     assert [entity and entity.content for entity in found] == contents
 
 
+def test_a_delete_with_more_links_than_a_commit_holds(branch: Branch) -> None:
+    with branch.transaction("weak") as tx:
+        tx.create("hub")
+        for _ in range(30_000):
+            tx.link("hub", "feeds", "root")
+    with branch.transaction("weak") as tx:
+        tx.delete("hub")
+    after = branch.transaction("strong")
+    assert after.get("hub") is None
+    assert not list(after.links_to("root", type="feeds"))
+
+
 def test_stamps_rise_and_each_can_be_read(branch: Branch) -> None:
     stamps = [set_flow(branch, flow) for flow in range(5)]
     assert stamps == sorted(set(stamps))

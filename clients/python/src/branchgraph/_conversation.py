@@ -14,7 +14,17 @@ from branchgraph._errors import (
 )
 from branchgraph._nodes import Attempts, Node, Nodes
 from branchgraph._session import Session
-from branchgraph.v1.transactions_pb2 import Begin, Commit, Committed, Edit, Reply, Request, Resolve
+from branchgraph.v1.transactions_pb2 import (
+    Begin,
+    Commit,
+    Committed,
+    Edit,
+    Entities,
+    Get,
+    Reply,
+    Request,
+    Resolve,
+)
 
 _PIECE_BYTES = 2 << 20
 _SMALL_EDITS = 1000
@@ -52,6 +62,7 @@ class Conversation:
         self._session: Session | None = None
         self._route = route
         self._begin = begin
+        begin.pages_props = True
         self._rerunnable = rerunnable
         self._node: Node | None = None
         self._id = 0
@@ -79,7 +90,25 @@ class Conversation:
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
         self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
+        if reply.entities.props_cursor and not operation.get.props_cursor:
+            self._fetch_props(reply.entities, operation)
         return reply
+
+    def _fetch_props(self, entities: Entities, read: Request) -> None:
+        """Completes the last entity, which has more props than a reply can hold."""
+        entity = entities.found[-1].entity
+        props = {prop.name: prop for prop in entity.props}
+        page = entities
+        while page.props_cursor:
+            request = Request(get=Get(ids=[entity.id], props_cursor=page.props_cursor))
+            if read.HasField("edits_seen"):
+                request.edits_seen = read.edits_seen
+            page = self.exchange([], request).entities
+            props.update((prop.name, prop) for prop in page.found[0].entity.props)
+            entity.kept |= page.found[0].entity.kept
+        del entity.props[:]
+        present = (prop for _, prop in sorted(props.items()) if prop.value.WhichOneof("kind"))
+        entity.props.extend(present)
 
     def commit(self, edits: list[Edit]) -> int:
         reader = self._observed and self._anchor is None and not edits

@@ -7,13 +7,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "fresh_only", "generation", "own_last", "retries", "steady", "stretches", "strong"]
+    __slots__ = ["after", "at", "branch", "fresh_only", "generation", "own_last", "pages_props", "retries", "steady", "stretches", "strong"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     FRESH_ONLY_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
+    PAGES_PROPS_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
     STEADY_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
@@ -24,11 +25,12 @@ class Begin(_message.Message):
     fresh_only: bool
     generation: int
     own_last: int
+    pages_props: bool
     retries: int
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ...) -> None: ...
+    def __init__(self, pages_props: bool = ..., branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id", "resumable"]
@@ -81,12 +83,14 @@ class Edit(_message.Message):
     def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ...) -> None: ...
 
 class Entities(_message.Message):
-    __slots__ = ["cursor", "found"]
+    __slots__ = ["cursor", "found", "props_cursor"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
+    PROPS_CURSOR_FIELD_NUMBER: _ClassVar[int]
     cursor: bytes
     found: _containers.RepeatedCompositeFieldContainer[Found]
-    def __init__(self, found: _Optional[_Iterable[_Union[Found, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+    props_cursor: bytes
+    def __init__(self, found: _Optional[_Iterable[_Union[Found, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., props_cursor: _Optional[bytes] = ...) -> None: ...
 
 class Found(_message.Message):
     __slots__ = ["changes", "entity", "links"]
@@ -99,16 +103,18 @@ class Found(_message.Message):
     def __init__(self, entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., changes: _Optional[_Union[LinkChanges, _Mapping]] = ...) -> None: ...
 
 class Get(_message.Message):
-    __slots__ = ["content", "held", "ids", "links"]
+    __slots__ = ["content", "held", "ids", "links", "props_cursor"]
     CONTENT_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    PROPS_CURSOR_FIELD_NUMBER: _ClassVar[int]
     content: bool
     held: _containers.RepeatedCompositeFieldContainer[LinksVersion]
     ids: _containers.RepeatedScalarFieldContainer[str]
     links: bool
-    def __init__(self, ids: _Optional[_Iterable[str]] = ..., content: bool = ..., links: bool = ..., held: _Optional[_Iterable[_Union[LinksVersion, _Mapping]]] = ...) -> None: ...
+    props_cursor: bytes
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., content: bool = ..., links: bool = ..., held: _Optional[_Iterable[_Union[LinksVersion, _Mapping]]] = ..., props_cursor: _Optional[bytes] = ...) -> None: ...
 
 class IdPage(_message.Message):
     __slots__ = ["cursor", "ids"]

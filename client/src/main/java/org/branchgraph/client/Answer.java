@@ -32,6 +32,11 @@ final class Answer {
   @Nullable Committed committed;
   List<Found> found = List.of();
   ByteString scanCursor = ByteString.EMPTY;
+  ByteString propsCursor = ByteString.EMPTY;
+
+  /** Of the props that came without a value. */
+  List<String> removedProps = List.of();
+
   Links links = Links.NONE;
   @Nullable LinksVersion linksVersion;
   IdPage ids = IdPage.getDefaultInstance();

@@ -44,6 +44,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
   private CodedInputStream in = CodedInputStream.newInstance(NOTHING);
 
   private String lastSource = "";
+  private List<String> removedProps = List.of();
 
   @Override
   public InputStream stream(Answers answers) {
@@ -101,7 +102,11 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 2 << 3 | NUMBER -> answer.snapshot = in.readInt64();
         case 3 << 3 | SIZED -> answer.betterNode = name();
         case 4 << 3 | SIZED -> answer.problem = generated(Problem.parser());
-        case 5 << 3 | SIZED -> entities(answer);
+        case 5 << 3 | SIZED -> {
+          entities(answer);
+          answer.removedProps = removedProps;
+          removedProps = List.of();
+        }
         case 6 << 3 | SIZED -> answer.links = linkPage();
         case 7 << 3 | SIZED -> answer.ids = generated(IdPage.parser());
         case 8 << 3 | SIZED -> answer.committed = generated(Committed.parser());
@@ -123,6 +128,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
       switch (tag) {
         case 1 << 3 | SIZED -> answer.found = with(answer.found, found());
         case 2 << 3 | SIZED -> answer.scanCursor = in.readBytes();
+        case 3 << 3 | SIZED -> answer.propsCursor = in.readBytes();
         default -> in.skipField(tag);
       }
     }
@@ -234,6 +240,8 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
     Map<String, Object> props = earlier != null ? earlier : new LinkedHashMap<>();
     if (value != null) {
       props.put(name, value);
+    } else {
+      removedProps = with(removedProps, name);
     }
     return props;
   }

@@ -44,7 +44,11 @@ final class Conversation {
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
     this.database = database;
     this.route = route;
-    this.begin = begin.setBranch(route.branch.id()).setGeneration(route.branch.generation());
+    this.begin =
+        begin
+            .setPagesProps(true)
+            .setBranch(route.branch.id())
+            .setGeneration(route.branch.generation());
     this.rerunnable = rerunnable;
   }
 
@@ -217,7 +221,11 @@ final class Conversation {
           route.committed(answer.stamp());
         }
       }
-      result.complete(answer);
+      if (answer.propsCursor.isEmpty() || !operation.getGet().getPropsCursor().isEmpty()) {
+        result.complete(answer);
+      } else {
+        new PropPages(Conversation.this, operation, answer, result).fetch(answer.propsCursor);
+      }
     }
 
     private void fail(BranchgraphException error) {

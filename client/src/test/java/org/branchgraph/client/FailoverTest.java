@@ -21,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Committed;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
@@ -84,6 +85,41 @@ class FailoverTest {
         .isInstanceOfSatisfying(
             OutcomeUnknownException.class,
             unknown -> assertThatThrownBy(unknown::resolve).isInstanceOf(NotFoundException.class));
+  }
+
+  @Test
+  void anUnfinishedCommitIsSentAgainUnderANewIdWithoutItsEdits() {
+    Reply.Builder unfinished =
+        Reply.newBuilder().setCommitted(Committed.newBuilder().setUnfinished(true));
+    first.script = request -> first.commits().size() < 3 ? unfinished : committed(7);
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    tx.delete("hub");
+
+    assertThat(tx.commit()).isEqualTo(7);
+    assertThat(first.received).extracting(Request::getEditsCount).containsExactly(1, 0, 0);
+    assertThat(first.received).filteredOn(Request::hasBegin).hasSize(1);
+    assertThat(first.received).extracting(Request::getCommit).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void propsThatComeInPagesAreSetOverOneAnother() {
+    first.script =
+        request -> {
+          boolean more = !request.getGet().getPropsCursor().isEmpty();
+          Reply.Builder reply = Reply.newBuilder().setSnapshot(7);
+          var entity = reply.getEntitiesBuilder().addFoundBuilder().getEntityBuilder().setId("e");
+          entity.addAllProps(
+              Values.encode(more ? Map.of("b", 3L) : Map.of("a", 1L, "b", 2L, "c", 4L)));
+          if (more) {
+            entity.addPropsBuilder().setName("a");
+          } else {
+            reply.getEntitiesBuilder().setPropsCursor(ByteString.copyFromUtf8("next"));
+          }
+          return reply;
+        };
+
+    assertThat(branch.transaction(Isolation.STRONG).get("e").orElseThrow().props())
+        .isEqualTo(Map.of("b", 3L, "c", 4L));
   }
 
   @Test

@@ -29,6 +29,7 @@ final class ClientTransaction {
 
   private int edits;
   private long bytes;
+  private boolean endsAfterProps;
   private boolean busy;
   private boolean over;
 
@@ -116,8 +117,12 @@ final class ClientTransaction {
   private boolean operate(Transaction open, Request request, Reply.Builder reply) {
     boolean complete = true;
     switch (request.getOperationCase()) {
-      case GET -> complete = reader(open).get(request.getGet()).addTo(reply);
-      case SCAN -> complete = reader(open).scan(request.getScan()).addTo(reply);
+      case GET -> {
+        return ends(request, reader(open).get(request.getGet()), reply);
+      }
+      case SCAN -> {
+        return ends(request, reader(open).scan(request.getScan()), reply);
+      }
       case LINKS -> complete = reader(open).links(request.getLinks()).addTo(reply);
       case TRAVERSE -> {
         reply.setIds(traversals.next(reader(open), request.getTraverse(), open.deadline()));
@@ -132,6 +137,13 @@ final class ClientTransaction {
       case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}
     }
     return request.getLast() && complete && edits == 0;
+  }
+
+  /** The last read ends the transaction only once the rest of its props have been fetched too. */
+  private boolean ends(Request request, Answer answer, Reply.Builder reply) {
+    boolean last = answer.addTo(reply) && request.getLast() && edits == 0;
+    endsAfterProps = request.getGet().getPropsCursor().isEmpty() ? last : endsAfterProps;
+    return endsAfterProps && answer.propsCursor().isEmpty();
   }
 
   private Committed commit(Transaction open, Commit commit) {

@@ -5,8 +5,12 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
+import org.branchgraph.api.Entities;
+import org.branchgraph.api.Entity;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.ListLinks;
@@ -20,6 +24,7 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -43,6 +48,9 @@ final class GraphReader {
   private final Transaction transaction;
   private final Rescues rescues;
 
+  /** For the reply under way: where the props of oversized entities go on. */
+  private final Map<String, ByteString> propsCursors = new HashMap<>();
+
   GraphReader(Gateway gateway, Transaction transaction) {
     this.gateway = gateway;
     this.transaction = transaction;
@@ -50,7 +58,9 @@ final class GraphReader {
   }
 
   Answer get(Get get) {
-    if (get.getHeldCount() != 0 && get.getHeldCount() != get.getIdsCount()) {
+    if (!get.getPropsCursor().isEmpty()) {
+      return moreProps(get);
+    } else if (get.getHeldCount() != 0 && get.getHeldCount() != get.getIdsCount()) {
       throw INVALID_ARGUMENT.because("give a held version for each id, or for none");
     }
     HeldLinks held =
@@ -60,6 +70,7 @@ final class GraphReader {
         held == null
             ? entityPages(get.getIdsList(), get.getLinks(), get.getContent())
             : pagesOrChanges(get, held, changed);
+    pages = upToOversized(pages);
     boolean complete = pages.size() == get.getIdsCount();
     boolean worthKeeping = !changed.isEmpty();
     for (int i = 0; i < pages.size() && get.getLinks(); i++) {
@@ -70,7 +81,75 @@ final class GraphReader {
     ByteString entities =
         Messages.entities(pages, get.getContent(), get.getLinks(), changed::get, ByteString.EMPTY);
     return new Answer(
-        Reply.ENTITIES_FIELD_NUMBER, entities, complete, worthKeeping ? version() : null);
+        Reply.ENTITIES_FIELD_NUMBER,
+        entities,
+        complete,
+        worthKeeping ? version() : null,
+        takePropsCursor(pages));
+  }
+
+  private Answer moreProps(Get get) {
+    String id = get.getIdsCount() == 1 ? get.getIds(0) : "";
+    Limits.checkId(id);
+    Span rest = from(get.getPropsCursor(), Spans.entity(id, Part.PROP, Part.PROP));
+    Page page = transaction.read(List.of(rest), 0, false).getFirst();
+    Entities.Builder answer = Entities.newBuilder();
+    Entity.Builder entity = answer.addFoundBuilder().getEntityBuilder().setId(id);
+    for (Version record : Pages.versions(page)) {
+      if (Keys.isKept(record.getKey())) {
+        entity.setKept(true);
+      } else {
+        entity.addProps(Records.prop(record));
+      }
+    }
+    return new Answer(
+        Reply.ENTITIES_FIELD_NUMBER, answer.build().toByteString(), true, null, page.getResume());
+  }
+
+  /** A reply has room for one cursor into props, that of its last entity. */
+  private List<Page> upToOversized(List<Page> pages) {
+    for (int i = 0; i < pages.size() && !propsCursors.isEmpty(); i++) {
+      if (!propsCursor(pages.get(i)).isEmpty()) {
+        return pages.subList(0, i + 1);
+      }
+    }
+    return pages;
+  }
+
+  private ByteString takePropsCursor(List<Page> pages) {
+    ByteString cursor =
+        propsCursors.isEmpty() || pages.isEmpty() ? ByteString.EMPTY : propsCursor(pages.getLast());
+    propsCursors.clear();
+    return cursor;
+  }
+
+  private ByteString propsCursor(Page entity) {
+    return Messages.exists(entity)
+        ? propsCursors.getOrDefault(Keys.entity(PageCursor.of(entity).key()), ByteString.EMPTY)
+        : ByteString.EMPTY;
+  }
+
+  private RecordSource entitySource(int limit, boolean content) {
+    return new RecordSource() {
+      @Override
+      public List<Page> read(List<Span> spans) {
+        return transaction.read(spans, limit, content);
+      }
+
+      /** Its first page, and what follows its props. */
+      @Override
+      public Page oversized(Span span, List<Page> pages) {
+        if (!transaction.pagesProps()) {
+          return RecordSource.super.oversized(span, pages);
+        }
+        String id = Keys.entity(span.getFrom());
+        Span rest = Spans.between(Keys.content(id), span.getTo());
+        ByteString resume = pages.getFirst().getResume();
+        propsCursors.put(id, resume);
+        return Pages.join(
+            pages.getFirst(), complete(rest, read(List.of(rest)).getFirst(), Part.OUT));
+      }
+    };
   }
 
   private @Nullable LinksVersion version() {
@@ -85,7 +164,7 @@ final class GraphReader {
       transaction.fixSnapshot();
       return List.of();
     }
-    RecordSource source = wanted -> transaction.read(wanted, limitFor(spans), content);
+    RecordSource source = entitySource(limitFor(spans), content);
     List<Page> pages = rescued(source.readLeading(spans, Part.OUT), source, spans);
     int fitting = 0;
     for (long bytes = 0; fitting < pages.size() && bytes < REPLY_BYTES; fitting++) {
@@ -104,7 +183,7 @@ final class GraphReader {
     List<Span> recent = new ArrayList<>(known.cardinality());
     known.stream().forEach(i -> recent.add(HeldLinks.recent(get.getIds(i), get.getHeld(i))));
     List<Page> first = held.read(spans, recent, limitFor(spans), get.getContent());
-    RecordSource source = wanted -> transaction.read(wanted, limitFor(spans), get.getContent());
+    RecordSource source = entitySource(limitFor(spans), get.getContent());
     List<Page> leading = source.extend(spans, first.subList(0, spans.size()), Part.OUT);
 
     List<Page> pages = new ArrayList<>(leading.size());
@@ -168,7 +247,11 @@ final class GraphReader {
     ByteString links = Messages.links(cut, list.getIncoming() ? Part.IN : Part.OUT);
     boolean continues = !list.getIncoming() && !list.hasType() && !list.getCursor().isEmpty();
     return new Answer(
-        Reply.LINKS_FIELD_NUMBER, links, cut.getResume().isEmpty(), continues ? version() : null);
+        Reply.LINKS_FIELD_NUMBER,
+        links,
+        cut.getResume().isEmpty(),
+        continues ? version() : null,
+        ByteString.EMPTY);
   }
 
   /** A page of links for each span, without those from entities that the collector has taken. */
@@ -217,12 +300,13 @@ final class GraphReader {
             .map(Version::getKey)
             .toList();
     List<String> ids = headers.stream().map(Keys::entity).toList();
-    List<Page> found = ids.isEmpty() ? List.of() : entityPages(ids, false, false);
+    List<Page> found = ids.isEmpty() ? List.of() : upToOversized(entityPages(ids, false, false));
     ByteString cursor =
         found.size() < ids.size() ? headers.get(found.size()) : nextHeader(page.getResume());
     List<Page> existing = found.stream().filter(Messages::exists).toList();
     ByteString entities = Messages.entities(existing, false, false, cursor);
-    return new Answer(Reply.ENTITIES_FIELD_NUMBER, entities, cursor.isEmpty(), null);
+    return new Answer(
+        Reply.ENTITIES_FIELD_NUMBER, entities, cursor.isEmpty(), null, takePropsCursor(existing));
   }
 
   /** Leaps over the rest of an entity, which may be a hub. */

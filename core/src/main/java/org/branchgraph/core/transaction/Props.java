@@ -59,7 +59,7 @@ final class Props {
             .map(record -> Keys.rest(record.getKey()).getFirst())
             .toList();
     return INVALID_ARGUMENT.because(
-        "the props of '%s' are too large to read at once, and the limit is 16 MiB; read some by name in a table, and remove some or delete it. Among them are %s"
+        "the props of '%s' are too large to read at once, and the limit is 16 MiB; upgrade the client to read it, and remove some. Among them are %s"
             .formatted(id, names));
   }
 

@@ -54,8 +54,8 @@ interface RecordSource {
     List<Page> pages = new ArrayList<>(List.of(first));
     int bytes = first.getRecords().size();
     while (!hasReached(pages.getLast().getResume(), farEnough)) {
-      if (bytes > ENTITY_BYTES_MAX) {
-        throw Props.tooLargeToRead(Keys.entity(span.getFrom()), pages);
+      if (bytes > ENTITY_BYTES_MAX && Keys.part(pages.getLast().getResume()) == Part.PROP) {
+        return oversized(span, pages);
       }
       pages.add(read(List.of(Spans.between(pages.getLast().getResume(), span.getTo()))).getFirst());
       bytes += pages.getLast().getRecords().size();
@@ -63,6 +63,11 @@ interface RecordSource {
     PageWriter whole = new PageWriter(bytes);
     pages.forEach(whole::addAll);
     return whole.build(pages.getLast().getResume());
+  }
+
+  /** What stands for an entity whose records do not fit in memory, given their first pages. */
+  default Page oversized(Span span, List<Page> pages) {
+    throw Props.tooLargeToRead(Keys.entity(span.getFrom()), pages);
   }
 
   /** As {@link #readLeading}, for all the spans. */

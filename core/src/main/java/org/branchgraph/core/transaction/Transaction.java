@@ -341,6 +341,10 @@ public final class Transaction {
     return snapshot.stamp();
   }
 
+  boolean pagesProps() {
+    return begin.getPagesProps();
+  }
+
   Deadline deadline() {
     return deadline;
   }

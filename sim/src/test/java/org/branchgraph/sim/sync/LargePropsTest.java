@@ -10,12 +10,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.branchgraph.api.Begin;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DiffPage;
+import org.branchgraph.api.Entities;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Get;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.PageRequest;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Request;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
@@ -23,6 +28,7 @@ import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Props;
@@ -152,7 +158,7 @@ class LargePropsTest {
           SimBranch main = pair.source.branch("main");
           main.write(tx -> tx.create("e", "T", Map.of("n", 1)));
           String small = pair.source.digest("main");
-          storeUnchecked(pair.source, main, 40);
+          storeUnchecked(pair.source, main, 0, 40);
           String oversized = pair.source.digest("main");
           pair.sync(10_000, "main");
           assertThat(pair.target.digest("origin/main")).isEqualTo(oversized).isNotEqualTo(small);
@@ -174,8 +180,41 @@ class LargePropsTest {
         });
   }
 
+  @Test
+  void entityThatNoReplyCanHoldIsReadInPages() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          SimBranch main = site.branch("main");
+          main.write(
+              tx -> {
+                tx.create("e", "T", Map.of("removed-last", 1), bytes(3));
+                tx.set("e", Map.of("removed-last", Props.NONE));
+                tx.link("e", "to", "root");
+              });
+          IntStream.range(0, 14).forEach(i -> storeUnchecked(site, main, 10 * i, 10 * i + 10));
+          assertTooLarge(() -> main.strong().get("e"), "16 MiB");
+
+          SimTransaction tx = main.begin(Begin.newBuilder().setStrong(true).setPagesProps(true));
+          Get get = Get.newBuilder().addIds("e").setContent(true).setLinks(true).build();
+          Entities page = tx.send(Request.newBuilder().setGet(get).setLast(true)).getEntities();
+          assertThat(page.getFound(0).getEntity().getContent()).isEqualTo(bytes(3));
+          assertThat(page.getFound(0).getLinks().getLinksCount()).isOne();
+          List<Prop> props = new ArrayList<>(page.getFound(0).getEntity().getPropsList());
+          while (!page.getPropsCursor().isEmpty()) {
+            Get.Builder more = Get.newBuilder().addIds("e").setPropsCursor(page.getPropsCursor());
+            page = tx.send(Request.newBuilder().setGet(more)).getEntities();
+            assertThat(page.getSerializedSize()).isLessThan(4 * MIB);
+            props.addAll(page.getFound(0).getEntity().getPropsList());
+          }
+          assertThat(Records.tidy(props).size()).isEqualTo(140);
+          assertThatThrownBy(() -> tx.get("root")).hasMessageContaining("has ended");
+        });
+  }
+
   /** As the first release did. */
-  private static void storeUnchecked(Site site, SimBranch branch, int props) {
+  private static void storeUnchecked(Site site, SimBranch branch, int from, int to) {
     Gateway gateway = site.cluster.node(0).gateway();
     Value value = Value.newBuilder().setData(bytes(MIB)).build();
     site.world
@@ -190,7 +229,7 @@ class LargePropsTest {
                         false,
                         gateway.lane().deadline(10_000),
                         tx -> {
-                          IntStream.range(0, props)
+                          IntStream.range(from, to)
                               .forEach(i -> tx.write(Records.of(Keys.prop("e", "p" + i), value)));
                           return tx.commit();
                         }))
