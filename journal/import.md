@@ -16,7 +16,7 @@ writes, survive crashes, add nothing when repeated, and not be collected half-wa
 - **A generated key is a hash of the link's props and its repeat count.** The count alone would let a
   corrected file update its links, but a second file's parallel links would silently overwrite the
   first's, and the graph would depend on the order of the rows. A duplicate can be seen and removed;
-  a loss cannot.
+  a loss cannot. [Corrected tables](corrected-tables.md) has what became of this.
 - **Checked edits are spooled to disk.** Reading the files again to write them would be slower, and
   they might have changed.
 - **An open transaction holds the collector off.** Linking each entity from `root` for the time being

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconciler {
   private static final int IDS_PER_LOOKUP = 2_000;
-  private static final int THREADS = 8;
+  private static final int THREADS = 24;
 
   private record Name(String type, String target, String key) {
     static Name of(Link link) {
@@ -179,23 +180,26 @@ final class Reconciler {
     if (found.links().isEmpty()) {
       return;
     }
-    Map<Name, Integer> listed = new HashMap<>();
-    bySource.get().links(number).forEach(link -> listed.put(Name.of(staging.link(link)), link));
-    Map<Name, Integer> fresh = new HashMap<>(listed);
-    List<Link> others = new ArrayList<>();
-    for (Link old : found.links()) {
-      Integer same = fresh.remove(Name.of(old));
-      if (same == null) {
-        others.add(old);
+    Map<Name, Link> others = new HashMap<>();
+    found.links().forEach(old -> others.put(Name.of(old), old));
+    Set<Name> listed = new HashSet<>();
+    Map<Name, Integer> fresh = new HashMap<>();
+    for (int link : bySource.get().links(number).toArray()) {
+      Link row = staging.link(link);
+      Name name = Name.of(row);
+      listed.add(name);
+      Link old = others.remove(name);
+      if (old == null) {
+        fresh.put(name, link);
       } else {
-        noteListed(same, old);
+        noteListed(link, row.equals(old));
       }
     }
     List<Link> doubtful = new ArrayList<>();
-    for (Link old : others) {
+    for (Link old : others.values()) {
       String key = LinkKeys.renewed(old);
       var twin = new Name(old.type(), old.target(), String.valueOf(key));
-      if (key != null && listed.containsKey(twin)) {
+      if (key != null && listed.contains(twin)) {
         overlaps = true;
         fresh.remove(twin);
         obsolete.add(old);
@@ -213,9 +217,9 @@ final class Reconciler {
     }
   }
 
-  private void noteListed(int link, Link old) {
+  private void noteListed(int link, boolean equal) {
     overlaps = true;
-    if (staging.link(link).equals(old)) {
+    if (equal) {
       synchronized (unchanged) {
         unchanged.set(link);
       }
