@@ -23,8 +23,9 @@ Elsewhere we refuse when there is a sign of a correction, and ask for `--replace
 left the table leaves no sign at all, so `--replace-all` has the user say that the files are complete.
 
 Reading every source first would bring back the seeks that [creating the entities](import.md#speed) had
-removed. So a sample of 2,000 is read, and the rest only once any turns out to exist. Links that are there
-unchanged are not written again, which pays for part of the reading.
+removed. So a sample of 2,000 is read, and the rest only once any turns out to exist. The reading alone made a
+repeated import of 600,000 records take 1.15 to 1.4 times as long, so links and entities that are there unchanged
+are no longer written again.
 
 ## Guessing less
 

@@ -162,6 +162,30 @@ class ReimportTest {
   }
 
   @Test
+  void aRepeatedImportSkipsOnlyWhatWouldChangeNothing() throws IOException {
+    Path table = file("id,toid,q\na,b,1\nb,,1\n");
+    succeeds(river(Files.readString(table), "id", "toid"));
+    succeeds(run("put", "b", "q=2"));
+    Cli again =
+        run(
+            "import",
+            "--entities",
+            file("id,q\na,5\n"),
+            "--entities",
+            table,
+            "--links",
+            table,
+            "--source-column",
+            "id",
+            "--target-column",
+            "toid",
+            "--link-type",
+            "flows_to");
+    assertThat(again.out()).contains("attached 0");
+    assertThat(List.of(props("a").get("q"), props("b").get("q"))).containsOnly(1L);
+  }
+
+  @Test
   void putTakesNoCodeForANumber() {
     succeeds(run("put", "a", "code=12E456", "q=1e3"));
     assertThat(props("a")).isEqualTo(Map.of("code", "12E456", "q", 1000.0));

@@ -81,7 +81,11 @@ final class BatchWriter {
    * @param additions the edits to entities that will exist by then, whatever the branch held
    * @param beforeChange runs before any entity that was on the branch is changed
    */
-  void writeEntities(String name, Spool puts, BitSet additions, Runnable beforeChange) {
+  void writeEntities(
+      String name, Spool puts, BitSet additions, IntPredicate unchanged, Runnable beforeChange) {
+    if (IntStream.range(0, puts.size()).anyMatch(unchanged)) {
+      allNew = false;
+    }
     IntFunction<Edit> hopeful =
         rank ->
             edit(
@@ -91,7 +95,7 @@ final class BatchWriter {
     write(
         name,
         puts,
-        number -> true,
+        unchanged.negate(),
         ranks -> {
           try {
             if (allNew) {

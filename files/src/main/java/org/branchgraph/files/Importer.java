@@ -123,7 +123,7 @@ public final class Importer {
       runOnce(removal);
     }
     checkpoint.begin(workspace.startStamp());
-    writeEntities(writer, created, () -> runOnce(removal));
+    writeEntities(writer, created, reconciler, () -> runOnce(removal));
     if (options.attach && missing.size() < undeclared.size()) {
       List<String> ends = Lists.transform(inStoredOrder(undeclared), outline::id);
       new Keeper(workspace, progress, true).change(ends.iterator(), null);
@@ -196,13 +196,19 @@ public final class Importer {
     return List.of();
   }
 
-  private void writeEntities(BatchWriter writer, List<Integer> created, Runnable beforeChange) {
+  private void writeEntities(
+      BatchWriter writer, List<Integer> created, Reconciler reconciler, Runnable beforeChange) {
     progress.begin(
         "entities written",
         created.size() + staging.entities.stream().mapToLong(Spool::size).sum());
     for (int file = 0; file < staging.entities.size(); file++) {
+      int current = file;
       writer.writeEntities(
-          "file " + file, staging.entities.get(file), staging.additions.get(file), beforeChange);
+          "file " + file,
+          staging.entities.get(file),
+          staging.additions.get(file),
+          edit -> reconciler.isUnchanged(current, edit),
+          beforeChange);
     }
     Entity entity = Entity.newBuilder().setType(options.type).setKept(options.attach).build();
     writer.write(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -68,6 +69,7 @@ final class Reconciler {
   private final Set<Link> obsolete = ConcurrentHashMap.newKeySet();
   private final Queue<Unlisted> unlisted = new ConcurrentLinkedQueue<>();
   private final BitSet unchanged = new BitSet();
+  private final Map<Integer, BitSet> unchangedRows = new HashMap<>();
   private volatile boolean overlaps;
 
   Reconciler(
@@ -157,6 +159,14 @@ final class Reconciler {
     return !obsolete.isEmpty() || !unlisted.isEmpty();
   }
 
+  /** Whether an entity's row would change nothing. */
+  boolean isUnchanged(int file, int edit) {
+    synchronized (unchangedRows) {
+      BitSet edits = unchangedRows.get(file);
+      return edits != null && edits.get(edit);
+    }
+  }
+
   /** Whether one of the files' links is on the branch just as it is. */
   boolean isUnchanged(int link) {
     return unchanged.get(link);
@@ -170,6 +180,7 @@ final class Reconciler {
   }
 
   private void compare(int number, LinkedEntity found) {
+    compareProps(number, found.entity());
     Column farEnd = staging.farEnd(number);
     Set<Value> named =
         farEnd == null ? Set.of() : meanings(found.entity().props().get(farEnd.name()));
@@ -214,6 +225,27 @@ final class Reconciler {
       obsolete.addAll(doubtful);
     } else if (existing == Existing.ASK && !doubtful.isEmpty()) {
       findRivals(doubtful, fresh);
+    }
+  }
+
+  /** An entity that is not kept is written again in any case, which saves it from a sweep. */
+  private void compareProps(int number, Entity old) {
+    Staging.Place place = staging.onlyRow(number);
+    if (place == null || !old.kept()) {
+      return;
+    }
+    var row =
+        staging.entities.get(place.file()).parse(place.edit(), org.branchgraph.api.Entity.parser());
+    if (row.getContent().isEmpty()
+        && (row.getType().isEmpty() || row.getType().equals(old.type()))
+        && row.getPropsList().stream()
+            .allMatch(
+                prop ->
+                    Objects.equals(
+                        Values.decode(prop.getValue()), old.props().get(prop.getName())))) {
+      synchronized (unchangedRows) {
+        unchangedRows.computeIfAbsent(place.file(), _ -> new BitSet()).set(place.edit());
+      }
     }
   }
 

@@ -59,9 +59,10 @@ final class Staging implements AutoCloseable {
   final List<BitSet> additions = new ArrayList<>();
 
   // By entity number: the file and line of its latest row, or else of the first link that names
-  // it, and a hash of that row.
+  // it, and that row's hash and number in its spool.
   private final IntArrayList fileOf = IntArrayList.of(-1);
   private final LongArrayList lineOf = LongArrayList.of(0);
+  private final IntArrayList editOf = IntArrayList.of(0);
   private final LongArrayList rowHashOf = LongArrayList.of(0);
 
   // By link number: the file and line of its row.
@@ -212,6 +213,15 @@ final class Staging implements AutoCloseable {
     return ownLinks.values(entity, entities);
   }
 
+  /** Which edit of which file holds an entity's row. */
+  record Place(int file, int edit) {}
+
+  /** Where the entity's row is, or null unless it has just one. */
+  @Nullable Place onlyRow(int entity) {
+    var place = new Place(fileOf.getInt(entity), editOf.getInt(entity));
+    return declared.get(entity) && !additions.get(place.file()).get(place.edit()) ? place : null;
+  }
+
   /** Whether a link on the branch may have come from files like these. */
   boolean couldHaveLoaded(Link link) {
     return linkTypes.contains(link.type())
@@ -291,6 +301,7 @@ final class Staging implements AutoCloseable {
     fileOf.set(number, current);
     lineOf.set(number, row.line());
     rowHashOf.set(number, row.hash());
+    editOf.set(number, entities.getLast().size());
     ownLinks.add(number, row, current, entities.getLast().size());
     entities.getLast().add(row.bytes(), row.id().place());
   }
@@ -328,6 +339,7 @@ final class Staging implements AutoCloseable {
       fileOf.add(current);
       lineOf.add(line);
       rowHashOf.add(0);
+      editOf.add(0);
     }
     return number;
   }
