@@ -25,7 +25,8 @@ left the table leaves no sign at all, so `--replace-all` has the user say that t
 Reading every source first would bring back the seeks that [creating the entities](import.md#speed) had
 removed. So a sample of 2,000 is read, and the rest only once any turns out to exist. The reading alone made a
 repeated import of 600,000 records take 1.15 to 1.4 times as long, so links and entities that are there unchanged
-are no longer written again.
+are no longer written again. In three alternating runs against 0.1.0's importer, on one node of a busy host, a repeated
+import then took 1.04, 1.13 and 1.04 times as long, and a first import 0.79, 0.93 and 0.91 times.
 
 ## Guessing less
 
