@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -20,6 +21,11 @@ final class MemoryStore implements Store {
 
   /** Runs after each write, on the writer's thread. */
   volatile Runnable afterWrite = () -> {};
+
+  @Override
+  public ByteCache cache() {
+    throw new UnsupportedOperationException("a log reads no rows");
+  }
 
   MemoryStore() {
     for (Column column : Column.values()) {

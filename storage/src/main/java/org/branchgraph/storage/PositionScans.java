@@ -4,12 +4,14 @@ import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 
 /**
@@ -17,15 +19,19 @@ import org.rocksdb.RocksIterator;
  * as its seek, and one is as good as new until RocksDB is next written to. Thread-safe.
  */
 final class PositionScans {
-  private final Function<ReadOptions, RocksIterator> maker;
+  private final RocksDB db;
+  private final ColumnFamilyHandle family;
+  private final ReadTier tier;
 
   /** Only the iterators go stale; a direct buffer would wait long for the garbage collector. */
   private final List<Seeker> idle = new ArrayList<>();
 
   private long writes;
 
-  PositionScans(Function<ReadOptions, RocksIterator> maker) {
-    this.maker = maker;
+  PositionScans(RocksDB db, ColumnFamilyHandle family, ReadTier tier) {
+    this.db = db;
+    this.family = family;
+    this.tier = tier;
   }
 
   /**
@@ -56,7 +62,9 @@ final class PositionScans {
     }
     seeker.end.putLong(0, Longs.fromByteArray(range.from()) + 1);
     RocksIterator iterator =
-        seeker.iterator == null ? maker.apply(seeker.options) : seeker.iterator;
+        seeker.iterator == null
+            ? db.newIterator(family, seeker.options.setReadTier(tier))
+            : seeker.iterator;
     seeker.iterator = iterator;
     return new RocksCursor(iterator, range, () -> giveBack(seeker, writesBefore));
   }

@@ -3,11 +3,13 @@ package org.branchgraph.storage;
 import java.io.IOError;
 import java.util.Arrays;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 
 /** Keeps the current key on the heap, so that a misuse is an exception and not a native crash. */
 final class RocksCursor implements Cursor {
@@ -69,6 +71,11 @@ final class RocksCursor implements Cursor {
       // A read error also ends the iteration, and must not pass for the end of the data.
       iterator.status();
     } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        // Whoever was opening the cursor never gets it.
+        close();
+        throw new CacheMiss();
+      }
       throw new IOError(e);
     }
   }

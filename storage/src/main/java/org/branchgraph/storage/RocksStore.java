@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -20,6 +22,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -36,18 +39,29 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
   private final WriteBuffer buffer;
   private final PositionScans positionScans;
+  private final PositionScans cachedScans;
+  private final DiskActivity disk;
+  private final java.lang.foreign.Arena offHeap = java.lang.foreign.Arena.ofShared();
+  private final ByteCache cache;
   private final Compactor compactor;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
   private RocksStore(
-      Tuning tuning, RocksDB db, List<ColumnFamilyHandle> handles, LongSupplier freeBytes) {
+      Tuning tuning,
+      RocksDB db,
+      List<ColumnFamilyHandle> handles,
+      LongSupplier freeBytes,
+      DiskActivity disk) {
+    this.disk = disk;
+    cache = new ByteCache(offHeap, tuning.rowBytes());
     this.tuning = tuning;
     this.db = db;
     for (int i = 0; i < handles.size(); i++) {
       families.put(Tuning.COLUMNS.get(i), handles.get(i));
     }
-    positionScans = new PositionScans(options -> db.newIterator(family(Column.GRAPH), options));
-    compactor = new Compactor(db, freeBytes, positionScans::renew);
+    positionScans = new PositionScans(db, family(Column.GRAPH), ReadTier.READ_ALL_TIER);
+    cachedScans = new PositionScans(db, family(Column.GRAPH), ReadTier.BLOCK_CACHE_TIER);
+    compactor = new Compactor(db, freeBytes, this::renewScans);
     BatchEncoder encoder = new BatchEncoder(column -> family(column).getID());
     buffer = new WriteBuffer(encoder, tuning.arenaBytes(), this::writeEncoded);
   }
@@ -65,6 +79,16 @@ public final class RocksStore implements Store, AutoCloseable {
 
   static RocksStore open(
       Path dir, long memoryBytes, int cores, int filesMax, LongSupplier freeBytes) {
+    return open(dir, memoryBytes, cores, filesMax, freeBytes, new DiskActivity());
+  }
+
+  static RocksStore open(
+      Path dir,
+      long memoryBytes,
+      int cores,
+      int filesMax,
+      LongSupplier freeBytes,
+      DiskActivity disk) {
     RocksDB.loadLibrary();
     Tuning tuning = new Tuning(memoryBytes, cores);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -73,7 +97,7 @@ public final class RocksStore implements Store, AutoCloseable {
       // Unbounded, every blob file would stay open, and each flush of content leaves one. Bounded
       // from the start, RocksDB would check only a few of its tables when it opens.
       db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(filesMax).build());
-      return new RocksStore(tuning, db, handles, freeBytes);
+      return new RocksStore(tuning, db, handles, freeBytes, disk);
     } catch (RocksDBException e) {
       tuning.close();
       throw new IOError(e);
@@ -114,6 +138,28 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean mayWaitForDisk() {
+    return disk.isRecent();
+  }
+
+  @Override
+  public Cursor scanWithoutWaiting(KeyRange range) {
+    Invariants.check(Tuning.liesInOnePosition(range), "a lane scans one position");
+    PositionScans scans = disk.isRecent() ? cachedScans : positionScans;
+    return buffer.scan(range, () -> scans.scan(range));
+  }
+
+  @Override
+  public ByteCache cache() {
+    return cache;
+  }
+
+  private void renewScans() {
+    positionScans.renew();
+    cachedScans.renew();
+  }
+
+  @Override
   public Cursor scanOnce(KeyRange range) {
     return buffer.scan(range, () -> scanSettled(range));
   }
@@ -151,7 +197,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private void writeEncoded(byte[] batch) {
     try (WriteBatch encoded = new WriteBatch(batch)) {
       db.write(unlogged, encoded);
-      positionScans.renew();
+      renewScans();
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
@@ -229,6 +275,8 @@ public final class RocksStore implements Store, AutoCloseable {
   public void close() {
     buffer.close();
     positionScans.close();
+    cachedScans.close();
+    offHeap.close();
     db.close();
     unlogged.close();
 

@@ -16,8 +16,10 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.WriteBufferManager;
 
 /** RocksDB's options, and the native objects behind them. */
 final class Tuning implements AutoCloseable {
@@ -27,18 +29,24 @@ final class Tuning implements AutoCloseable {
   private static final int POSITION_BYTES = Long.BYTES;
   private static final long MIB = 1 << 20;
   private static final int BUFFERS_PER_COLUMN = 4;
+  private static final int CACHE_SHARD_BITS = 4;
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final int cores;
   private final long bufferBytes;
+  private final long rowBytes;
   private final Cache cache;
+  private final WriteBufferManager buffers;
 
   Tuning(long memoryBytes, int cores) {
     this.cores = cores;
     // The columns flush together, so usually two buffers each exist, and not all of them full.
     bufferBytes = Math.clamp(memoryBytes / 12, 2 * MIB, 128 * MIB);
-    long cacheBytes = Math.max(4 * MIB, memoryBytes - 6 * bufferBytes);
-    cache = own(new LRUCache(cacheBytes, -1, false, 0.5));
+    rowBytes = memoryBytes / 3;
+    // The write buffers are charged to the block cache, which has whatever they leave.
+    cache =
+        own(new LRUCache(Math.max(16 * MIB, memoryBytes - rowBytes), CACHE_SHARD_BITS, false, 0.5));
+    buffers = own(new WriteBufferManager(5 * bufferBytes, cache));
   }
 
   /** Whether the filters on positions can answer for the whole range. */
@@ -60,11 +68,17 @@ final class Tuning implements AutoCloseable {
     return (int) bufferBytes / 4;
   }
 
+  /** The size of the store's {@link org.branchgraph.core.store.ByteCache}. */
+  long rowBytes() {
+    return rowBytes;
+  }
+
   DBOptions database() {
     return own(new DBOptions())
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setAtomicFlush(true)
+        .setWriteBufferManager(buffers)
         // There is one writer, and only its kind of insert profits from sorted keys.
         .setAllowConcurrentMemtableWrite(false)
         .setAvoidFlushDuringShutdown(true)
@@ -132,6 +146,11 @@ final class Tuning implements AutoCloseable {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
         .setFilterPolicy(own(new BloomFilter(10)))
+        // Whole, a file's filter and index take megabytes, and are read again for one look-up
+        // as soon as they no longer all fit in the cache.
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setPinTopLevelIndexAndFilter(true)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
         .setPinL0FilterAndIndexBlocksInCache(true);

@@ -18,11 +18,14 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -52,6 +55,39 @@ class RocksStoreTest {
         assertThat(store.get(column, key)).isEqualTo(expected.get(key));
         compareScan(store, randomRange(column), expected);
       }
+    }
+  }
+
+  @Test
+  void aLaneReadsNoFileWhileTheDiskIsInUse() {
+    AtomicLong bytesRead = new AtomicLong();
+    AtomicLong nanos = new AtomicLong();
+    DiskActivity disk = new DiskActivity(bytesRead::get, nanos::get);
+    try (RocksStore store = RocksStore.open(dir, 32 << 20, 2, FILES_MAX, () -> 1L << 40, disk)) {
+      Batch batch = new Batch();
+      for (int i = 0; i < 100; i++) {
+        batch.put(Column.GRAPH, position(i), bytes(1000));
+      }
+      store.write(batch);
+      store.flush();
+      IntPredicate isFound =
+          i -> {
+            try (Cursor cursor =
+                store.scanWithoutWaiting(KeyRange.ofPositions(Column.GRAPH, i, i + 1))) {
+              return cursor.valid();
+            }
+          };
+      assertThat(isFound.test(10)).isTrue();
+
+      bytesRead.addAndGet(4096);
+      nanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+      assertThat(isFound.test(10)).isTrue();
+      assertThatThrownBy(() -> isFound.test(50)).isInstanceOf(CacheMiss.class);
+      store.scan(KeyRange.ofPositions(Column.GRAPH, 50, 51)).close();
+      assertThat(isFound.test(50)).isTrue();
+
+      nanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
+      assertThat(isFound.test(90)).isTrue();
     }
   }
 

@@ -25,6 +25,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.shard.RowCache;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ public final class Membership {
   private final Survey survey;
   private final Waits waits;
   private final Duties duties;
+  private final RowCache rows;
   private Supplier<Timings> timings = Timings::getDefaultInstance;
   private volatile boolean joined;
   private volatile boolean draining;
@@ -65,6 +67,7 @@ public final class Membership {
     Rpc rpc = parts.rpc();
     lane = rpc.lane();
     self = describe(parts);
+    rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 4);
     catalogSite = new CatalogSite(rpc, parts.catalog());
     attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
@@ -93,10 +96,9 @@ public final class Membership {
 
   /** Makes a lane's replicas. Call it for every lane before {@link #join}. */
   public Replicas hostOn(Rpc rpc, Router router) {
-    long cacheBytes =
-        parts.settings().cacheBytes() / 2 / Math.max(1, exchange.endpoints().size() - 1);
+    long pastBytes = parts.settings().cacheBytes() / 32 / exchange.endpoints().size();
     Replicas replicas =
-        new Replicas(rpc, parts.store(), parts.clock(), router, cacheBytes, hosting::born);
+        new Replicas(rpc, parts.store(), parts.clock(), router, rows, pastBytes, hosting::born);
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
     shardSites.put(rpc, site);
     attend(site);

@@ -199,6 +199,11 @@ public final class Keys {
     return (long) layer << 32;
   }
 
+  /** The {@link #hash} of the entities at a position. */
+  public static long hashAt(long position) {
+    return Integer.toUnsignedLong((int) position);
+  }
+
   public static int layerAt(long position) {
     return (int) (position >> 32);
   }

@@ -16,6 +16,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -42,7 +43,8 @@ final class LayerScan {
   private final ReadRequest request;
   private final long stamp;
   private final List<StagedRecords> staged;
-  private boolean usesCache;
+  private boolean usesRows;
+  private boolean mayWait = true;
   private @Nullable SpanWalk walk;
   private long since;
   private long newest;
@@ -55,8 +57,12 @@ final class LayerScan {
     this.request = request;
     this.stamp = stamp;
     staged = replica.state.stages.committed(request.getLayer());
-    // What forks inherit has a cache of its own, and is seldom the present state.
-    usesCache = !request.getPinned() && !request.getHistory() && !request.getSuperseded();
+    usesRows = canUseRows(request);
+  }
+
+  /** Rows have only the newest version of each record. */
+  static boolean canUseRows(ReadRequest request) {
+    return !request.getHistory() && !request.getSuperseded();
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */
@@ -91,21 +97,23 @@ final class LayerScan {
     return validUntil;
   }
 
-  /** Whether most spans will be served from memory. */
-  boolean usesCache() {
-    return usesCache && replica.isLeader();
+  /** From now on, it throws {@link CacheMiss} where it might wait for the disk. */
+  void forbidWaiting() {
+    mayWait = false;
   }
 
-  /** Makes the scan safe on a worker thread. */
-  void bypassCache() {
-    usesCache = false;
+  /** The same scan from its start, safe on a worker thread. */
+  LayerScan forWorker() {
+    LayerScan scan = new LayerScan(replica, request, stamp);
+    scan.usesRows = false;
+    return scan;
   }
 
   /** One page for each span, cut at the position where the shard ends. */
   List<Page> pages(List<Span> spans, long end) {
     List<Page> pages = new ArrayList<>(spans.size());
     try (SpanWalk opened =
-        usesCache() || !staged.isEmpty()
+        usesRows || !staged.isEmpty()
             ? null
             : SpanWalk.over(replica.store, request.getLayer(), spans)) {
       walk = opened;
@@ -128,6 +136,7 @@ final class LayerScan {
     if (stage == staged.size() || isSpent()) {
       return storedPage(span);
     }
+    requireLeaveToWait();
     long at = staged.get(stage).stage().getStamp();
     Page pending =
         at > Math.max(request.getSince(), span.getSince())
@@ -152,21 +161,13 @@ final class LayerScan {
       return Page.newBuilder().setResume(span.getFrom()).build();
     }
     since = Math.max(request.getSince(), span.getSince());
-    Heads heads = usesCache ? replica.headsFor(request.getLayer(), span) : null;
-    Heads.Present present =
-        heads == null ? null : heads.read(request.getLayer(), span, since, room());
-    if (heads == null
-        || present == null
-        || (present.newest() > stamp && !isWorthRewinding(heads, present))) {
-      int visitedBefore = visited;
-      Page stored = readStore(span);
-      if (usesCache && heads == null) {
-        replica.longRows.scanned(request.getLayer(), span, visited - visitedBefore);
-      }
-      return stored;
+    Rows.Present present =
+        usesRows ? replica.rows.read(request.getLayer(), span, since, room(), this::scan) : null;
+    if (present == null || (present.newest() > stamp && !isWorthRewinding(present))) {
+      return readStore(span);
     }
     boolean asItIs = present.newest() <= stamp && !request.getContent();
-    Page page = asItIs ? present.page() : completed(heads, present.page());
+    Page page = asItIs ? present.page() : completed(present.page());
     visited += page.getCount();
     bytes += page.getRecords().size();
     return page;
@@ -176,31 +177,35 @@ final class LayerScan {
    * Whether looking up the newer records beats a scan. With a fixed bound, reads of a long and busy
    * entity would all become scans once they ran late, and so stay late.
    */
-  private boolean isWorthRewinding(Heads heads, Heads.Present present) {
+  private boolean isWorthRewinding(Rows.Present present) {
+    if (request.getPinned()) {
+      // Only the store can say for how long the answer holds, and gateways cache it by that.
+      return false;
+    }
     Page page = present.page();
     int lookUps = 0;
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-      lookUps += record.stamp() > stamp && remembered(heads, record) == null ? 1 : 0;
+      lookUps += record.stamp() > stamp && remembered(record) == null ? 1 : 0;
     }
     int steps = since == 0 ? page.getCount() : present.among();
     return lookUps <= Math.max(FEW_REWOUND, steps / STEPS_PER_LOOK_UP);
   }
 
   /** What a newer record was at the stamp, if memory has that, or if it cannot be wanted. */
-  private @Nullable Version remembered(Heads heads, PageCursor record) {
+  private @Nullable Version remembered(PageCursor record) {
     return since >= stamp
         ? Version.getDefaultInstance()
-        : heads.past.at(request.getLayer(), record.key(), stamp);
+        : replica.rows.at(request.getLayer(), record.key(), stamp);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */
-  private Page completed(Heads heads, Page present) {
+  private Page completed(Page present) {
     PageWriter page = new PageWriter(present.getRecords().size());
     for (PageCursor record = PageCursor.of(present); record.valid(); record.next()) {
       if (record.stamp() > stamp) {
         newest = Math.max(newest, record.stamp());
         validUntil = stamp;
-        rewind(heads, record, page);
+        rewind(record, page);
       } else if (request.getContent() && record.isLive() && record.part() == Part.CONTENT) {
         addWithContent(page, record.key(), record.stamp(), record.value());
       } else {
@@ -210,8 +215,8 @@ final class LayerScan {
     return page.build(present.getResume());
   }
 
-  private void rewind(Heads heads, PageCursor record, PageWriter page) {
-    Version then = remembered(heads, record);
+  private void rewind(PageCursor record, PageWriter page) {
+    Version then = remembered(record);
     if (then == null) {
       lookUp(record.key(), page);
     } else if (then.getStamp() <= since) {
@@ -229,7 +234,7 @@ final class LayerScan {
     int layer = request.getLayer();
     KeyRange wanted =
         new KeyRange(Column.GRAPH, Keys.stored(layer, key, stamp), Keys.stored(layer, key, since));
-    try (Cursor cursor = replica.store.scan(wanted)) {
+    try (Cursor cursor = scan(wanted)) {
       if (cursor.valid()) {
         add(page, cursor.key(), cursor.value());
       }
@@ -239,7 +244,7 @@ final class LayerScan {
   private Page readStore(Span span) {
     PageWriter page = new PageWriter();
     KeyRange range = Spans.stored(request.getLayer(), span);
-    try (Cursor cursor = walk == null ? replica.store.scan(range) : walk.scan(range)) {
+    try (Cursor cursor = walk == null ? scan(range) : walk.scan(range)) {
       for (byte[] key = keyAt(cursor); key.length > 0; key = keyAt(cursor)) {
         if (isSpent() || isFull(page.count())) {
           return page.build(Keys.recordKey(key));
@@ -316,11 +321,23 @@ final class LayerScan {
   }
 
   private void addWithContent(PageWriter page, ByteString key, long at, ByteString value) {
+    requireLeaveToWait();
     byte[] content = replica.store.get(Column.CONTENT, Keys.stored(request.getLayer(), key, at));
     if (content == null) {
       throw Failure.Kind.WRONG_REPLICA.because("the content was removed while it was read");
     }
     page.add(key, at, value, UnsafeByteOperations.unsafeWrap(content));
+  }
+
+  private Cursor scan(KeyRange range) {
+    return mayWait ? replica.store.scan(range) : replica.store.scanWithoutWaiting(range);
+  }
+
+  /** For content and staged records, which the store does not cache. */
+  private void requireLeaveToWait() {
+    if (!mayWait && replica.store.mayWaitForDisk()) {
+      throw new CacheMiss();
+    }
   }
 
   /** The most records that the next page may have. */

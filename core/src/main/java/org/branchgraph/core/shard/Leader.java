@@ -44,7 +44,6 @@ final class Leader {
 
   final Proposer proposer;
   final Reservations reservations;
-  final Heads heads;
 
   private final Replica replica;
   private final ShardState state;
@@ -62,8 +61,7 @@ final class Leader {
   private @Nullable Promise<Done> splitEnded;
   private boolean draining;
 
-  Leader(Replica replica, Proposer proposer, Heads heads) {
-    this.heads = heads;
+  Leader(Replica replica, Proposer proposer) {
     this.replica = replica;
     this.proposer = proposer;
     state = replica.state;
@@ -186,7 +184,7 @@ final class Leader {
     BooleanSupplier lookUp =
         () -> exists(check, LayerScan.present(replica, layer, Spans.of(check.getKey())));
     return state.stages.committed(layer).isEmpty()
-        ? heads.presence.exists(request, check, lookUp)
+        ? replica.rows.exists(request, check, lookUp)
         : lookUp.getAsBoolean();
   }
 

@@ -8,21 +8,18 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
-import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that were replaced last, of the entities whose reads have met newer ones. From the
  * store, a read of a hot entity would get dearer the later it ran, and so an overload would last.
+ * The replicas of a lane share it.
  */
 final class RecentPast {
-  private static final int ENTITIES_MAX = 128;
-  private static final long BYTES_MAX = 4 << 20;
-  private static final int PARTS_OF_BUDGET = 8;
+  private static final int ENTITIES_MAX = 512;
 
   /** What a version takes here beyond its key and value. */
   private static final int OVERHEAD_BYTES = 320;
@@ -37,30 +34,28 @@ final class RecentPast {
 
   private record Write(Entity entity, ByteString key, int bytes) {}
 
-  private final LongSupplier budgetBytes;
+  private final long bytesMax;
 
-  /** By position, the longest unasked first. */
+  /** By {@link #name}, the longest unasked first. */
   private final Long2ObjectLinkedOpenHashMap<Entity> entities =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
   private final Deque<Write> writes = new ArrayDeque<>(0);
   private long bytes;
-  private long bytesMax;
 
-  RecentPast(LongSupplier budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  RecentPast(long bytesMax) {
+    this.bytesMax = bytesMax;
   }
 
   /**
    * The record's version at the stamp, which has stamp 0 if there was none; null if that is not
    * known. Asking has the entity's further writes followed.
    */
-  @Nullable Version at(int layer, ByteString key, long stamp) {
-    long position = Keys.position(layer, key);
-    Entity entity = entities.getAndMoveToLast(position);
+  @Nullable Version at(LayerRows layer, ByteString key, long stamp) {
+    long name = name(layer, Keys.hash(key));
+    Entity entity = entities.getAndMoveToLast(name);
     if (entity == null) {
-      bytesMax = Math.min(BYTES_MAX, budgetBytes.getAsLong() / PARTS_OF_BUDGET);
-      entities.put(position, new Entity());
+      entities.put(name, new Entity());
       if (entities.size() > ENTITIES_MAX) {
         entities.removeFirst();
       }
@@ -71,9 +66,9 @@ final class RecentPast {
     return found == null ? null : found.getValue();
   }
 
-  /** To be told of each stored version, before the head that holds its row is. */
-  void put(byte[] stored, byte[] value, LayerHead head) {
-    Entity entity = entityOf(stored);
+  /** To be told of each stored version, before its row is. */
+  void put(LayerRows layer, byte[] stored, byte[] value) {
+    Entity entity = entityOf(layer, stored);
     if (entity == null) {
       return;
     }
@@ -81,7 +76,7 @@ final class RecentPast {
     int more = OVERHEAD_BYTES + stored.length + value.length;
     TreeMap<Long, Version> versions = entity.records.get(key);
     if (versions == null) {
-      Heads.Present present = head.read((int) Keys.hash(key), Spans.of(key), 0, 1);
+      Rows.Present present = layer.peek(stored);
       if (present == null) {
         return;
       }
@@ -111,8 +106,8 @@ final class RecentPast {
   }
 
   /** To be told of each stored version that is removed. */
-  void delete(byte[] stored) {
-    Entity entity = entityOf(stored);
+  void delete(LayerRows layer, byte[] stored) {
+    Entity entity = entityOf(layer, stored);
     if (entity != null) {
       entity.records.computeIfPresent(
           Keys.recordKey(stored),
@@ -120,14 +115,14 @@ final class RecentPast {
     }
   }
 
-  void clear() {
-    entities.clear();
-    writes.clear();
-    bytes = 0;
+  private @Nullable Entity entityOf(LayerRows layer, byte[] stored) {
+    return entities.isEmpty()
+        ? null
+        : entities.get(name(layer, Keys.hashAt(Longs.fromByteArray(stored))));
   }
 
-  private @Nullable Entity entityOf(byte[] stored) {
-    return entities.isEmpty() ? null : entities.get(Longs.fromByteArray(stored));
+  private static long name(LayerRows layer, long hash) {
+    return (long) layer.owner << Integer.SIZE | hash;
   }
 
   private void forget(Write oldest) {

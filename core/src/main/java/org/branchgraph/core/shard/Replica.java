@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
@@ -41,13 +40,12 @@ public final class Replica implements StateMachine {
   final Store store;
   final Locks locks = new Locks();
   final ShardState state;
-  final LongRows longRows;
+  final Rows rows;
   final Batcher<Refusal, Map<CommitId, Decision>> outcomes;
 
   private final int id;
   private final Clock clock;
   private final Replicas.Listener listener;
-  private final LongSupplier cacheBytes;
   private final Linger linger;
   private final Journal journal;
   private final Load load = new Load();
@@ -68,18 +66,17 @@ public final class Replica implements StateMachine {
       Store store,
       Clock clock,
       Replicas.Listener listener,
-      LongSupplier cacheBytes,
-      LongSupplier longRowBytes,
+      RowCache cache,
+      RecentPast past,
       Linger linger) {
     this.linger = linger;
-    this.cacheBytes = cacheBytes;
     this.id = id;
     this.lane = lane;
     this.store = store;
     this.clock = clock;
     this.listener = listener;
     openedNanos = lane.nanos();
-    longRows = new LongRows(lane, () -> new Heads(lane, store, null, longRowBytes));
+    rows = new Rows(this, cache, past);
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
@@ -237,10 +234,9 @@ public final class Replica implements StateMachine {
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
-    longRows.written(batch);
+    rows.written(batch);
 
     if (leading != null) {
-      leading.heads.written(batch);
       leading.proposer.oldestApplied();
       leading.drain();
     }
@@ -250,13 +246,8 @@ public final class Replica implements StateMachine {
   @Override
   public void lead(long term) {
     follow(null);
-    longRows.forget();
     locks.forgetDecisions();
-    leader =
-        new Leader(
-            this,
-            new Proposer(lane, clock, log(), linger, state.progress(), term),
-            new Heads(lane, store, shard(), cacheBytes));
+    leader = new Leader(this, new Proposer(lane, clock, log(), linger, state.progress(), term));
   }
 
   @Override
@@ -265,7 +256,6 @@ public final class Replica implements StateMachine {
     leader = null;
     leadingNode = node;
     if (former != null) {
-      former.heads.close();
       former.proposer.end();
     }
   }
@@ -279,14 +269,14 @@ public final class Replica implements StateMachine {
   public void restoring() {
     restores++;
     follow(leadingNode);
-    longRows.forget();
+    rows.forget();
     state.forget();
   }
 
   @Override
   public void restored() {
     restores++;
-    longRows.forget();
+    rows.forget();
     state.load();
   }
 
@@ -309,11 +299,6 @@ public final class Replica implements StateMachine {
     return leader;
   }
 
-  /** The cache that serves the span, if there is one. */
-  @Nullable Heads headsFor(int layer, Span span) {
-    return leader == null ? longRows.holding(layer, span) : leader.heads;
-  }
-
   Leader requireLeader() {
     if (leader == null) {
       throw WRONG_REPLICA.because("this replica of shard " + id + " does not lead");
@@ -321,8 +306,12 @@ public final class Replica implements StateMachine {
     return leader;
   }
 
+  boolean holds(long position) {
+    return position >= shard().getFrom() && position < shard().getTo();
+  }
+
   public void requireHolds(long position) {
-    if (position < shard().getFrom() || position >= shard().getTo()) {
+    if (!holds(position)) {
       throw misdirected();
     }
   }

@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a replica's reads. It answers at a stamp only when nothing more can commit below it. */
@@ -35,6 +36,11 @@ final class ReplicaReads {
   ReadReply read(ReadRequest request) {
     int layer = request.getLayer();
     List<Span> spans = request.getSpansList();
+    boolean isShort = spans.size() <= SPANS_PER_TURN;
+    boolean usesRows = LayerScan.canUseRows(request) && (isShort || isLeadersOwn(request));
+    if (usesRows) {
+      replica.rows.prefetch(layer, spans);
+    }
     long stamp = request.getStamp();
     long settled = request.getSettledAt() == 0 ? stamp : request.getSettledAt();
     if (request.getFreshness() == Freshness.RECENT) {
@@ -69,12 +75,15 @@ final class ReplicaReads {
     // A mirror's stamps are another cluster's, of which the closed stamp says nothing.
     long known = request.getSettledAt() == 0 ? Math.max(settled, replica.state.safe(layer)) : stamp;
     LayerScan scan = new LayerScan(replica, request, stamp);
-    List<Page> pages;
-    if (spans.size() <= SPANS_PER_TURN && spans.stream().allMatch(Spans::isWithinEntity)) {
-      pages = scan.pages(spans, shard.getTo());
-    } else {
-      int restores = replica.restores();
-      pages = readAtLength(scan, spans, shard.getTo());
+    boolean onLane = (isShort || usesRows) && spans.stream().allMatch(Spans::isWithinEntity);
+    int restores = replica.restores();
+    List<Page> pages = onLane ? readOnLane(scan, spans, shard.getTo()) : null;
+    if (pages == null || !isShort) {
+      if (pages == null) {
+        LayerScan anew = scan.forWorker();
+        pages = replica.lane.offload(() -> anew.pages(spans, shard.getTo())).await();
+        scan = anew;
+      }
       replica.requireSameState(restores, shard);
       requireReadable(layer, spans, stamp, request.getPinned());
     }
@@ -92,26 +101,36 @@ final class ReplicaReads {
         .build();
   }
 
-  /** Keeps a long read from holding up the commits on the lane. */
-  private List<Page> readAtLength(LayerScan scan, List<Span> spans, long end) {
-    if (!scan.usesCache() || !spans.stream().allMatch(Spans::isWithinEntity)) {
-      scan.bypassCache();
-      return replica.lane.offload(() -> scan.pages(spans, end)).await();
-    }
-    List<Page> pages = new ArrayList<>(spans.size());
-    for (List<Span> some : Lists.partition(spans, SPANS_PER_TURN)) {
-      long began = replica.lane.nanos();
-      pages.addAll(scan.pages(some, end));
-      if (replica.lane.nanos() - began > SLOW_TURN_NANOS) {
-        replica.lane.sleep(0);
+  /** Any other long read is a job's, which would only push the rows in use out of the cache. */
+  private boolean isLeadersOwn(ReadRequest request) {
+    return replica.isLeader() && !request.getPinned();
+  }
+
+  /** Null if it needs the disk. A long read gives way, so as not to hold up commits. */
+  private @Nullable List<Page> readOnLane(LayerScan scan, List<Span> spans, long end) {
+    scan.forbidWaiting();
+    try {
+      if (spans.size() <= SPANS_PER_TURN) {
+        return scan.pages(spans, end);
       }
+      List<Page> pages = new ArrayList<>(spans.size());
+      for (List<Span> some : Lists.partition(spans, SPANS_PER_TURN)) {
+        long began = replica.lane.nanos();
+        pages.addAll(scan.pages(some, end));
+        if (replica.lane.nanos() - began > SLOW_TURN_NANOS) {
+          replica.lane.sleep(0);
+        }
+      }
+      return pages;
+    } catch (CacheMiss e) {
+      return null;
     }
-    return pages;
   }
 
   void refresh(RefreshRequest request) {
     int layer = request.getLayer();
     Reads reads = request.getReads();
+    replica.rows.prefetch(layer, reads.getSpansList());
     awaitSettled(layer, reads.getSpansList(), request.getStamp());
     replica.requireHolds(Footprint.ofReads(layer, reads.getSpansList()));
     requireReadable(layer, reads.getSpansList(), reads.getSince(), false);
@@ -199,7 +218,7 @@ final class ReplicaReads {
     if ((Spans.parts(span) & Side.STATE.parts()) == 0) {
       return false;
     }
-    Heads.Present recent = leader.heads.read(layer, span, leader.proposer.now() - RECENTLY, 1);
+    Rows.Present recent = replica.rows.read(layer, span, leader.proposer.now() - RECENTLY, 1);
     return recent == null || recent.newest() != 0;
   }
 

@@ -27,15 +27,23 @@ public final class Replicas {
   private final Router router;
   private final Store store;
   private final Clock clock;
-  private final long cacheBytes;
+  private final RowCache cache;
+  private final RecentPast past;
   private final Linger linger;
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private LongConsumer tokenCheck = token -> {};
 
   public Replicas(
-      Rpc rpc, Store store, Clock clock, Router router, long cacheBytes, Listener listener) {
-    this.cacheBytes = cacheBytes;
+      Rpc rpc,
+      Store store,
+      Clock clock,
+      Router router,
+      RowCache cache,
+      long pastBytes,
+      Listener listener) {
+    this.cache = cache;
+    past = new RecentPast(pastBytes);
     this.rpc = rpc;
     this.router = router;
     this.store = store;
@@ -52,10 +60,6 @@ public final class Replicas {
     tokenCheck = check;
   }
 
-  private long leaders() {
-    return replicas.values().stream().filter(Replica::isLeader).count();
-  }
-
   private void serve() {
     rpc.serve(ShardCalls.READ, (shard, request) -> new ReplicaReads(get(shard)).read(request));
     rpc.serve(ShardCalls.STATUS, (shard, request) -> status(shard, request.getLayer()));
@@ -69,6 +73,8 @@ public final class Replicas {
     rpc.serve(
         ShardCalls.COMMIT,
         (shard, request) -> {
+          get(shard).requireLeader();
+          get(shard).rows.prefetch(request);
           tokenCheck.accept(request.getToken());
           return Stamped.newBuilder().setStamp(get(shard).requireLeader().commit(request)).build();
         });
@@ -102,16 +108,6 @@ public final class Replicas {
         });
   }
 
-  private long cacheBytesPerLeader() {
-    return cacheBytes / Math.max(1, leaders());
-  }
-
-  /** Together they may take a quarter of what the leaders have, on top of it. */
-  private long longRowBytesPerFollower() {
-    long users = replicas.values().stream().filter(each -> each.longRows.isInUse()).count();
-    return cacheBytes / 4 / Math.max(1, users);
-  }
-
   private ReplicaStatus status(int shard, int layer) {
     Replica replica = get(shard);
     ReplicaStatus.Builder status = replica.status(layer).toBuilder();
@@ -125,16 +121,7 @@ public final class Replicas {
 
   /** Loads whatever the store has of the shard, and starts its log. */
   public Replica open(int shard, Function<Replica, ReplicatedLog> opener) {
-    Replica replica =
-        new Replica(
-            shard,
-            rpc.lane(),
-            store,
-            clock,
-            listener,
-            this::cacheBytesPerLeader,
-            this::longRowBytesPerFollower,
-            linger);
+    Replica replica = new Replica(shard, rpc.lane(), store, clock, listener, cache, past, linger);
     replica.start(opener);
     replicas.put(shard, replica);
     return replica;

@@ -14,6 +14,22 @@ public interface Store {
   /** Opens a cursor on the first key of the range. It sees the store as of this call. */
   Cursor scan(KeyRange range);
 
+  /** Whether a read may have to wait for the disk. False while all that is read is in memory. */
+  default boolean mayWaitForDisk() {
+    return false;
+  }
+
+  /**
+   * As {@link #scan}, for a lane and within one position. Where the cursor might wait for the disk,
+   * it throws {@link CacheMiss}.
+   */
+  default Cursor scanWithoutWaiting(KeyRange range) {
+    return scan(range);
+  }
+
+  /** The part of the store's memory that is for what its readers derive from it. */
+  ByteCache cache();
+
   /** As {@link #scan}, for a long walk whose data is not worth a place in any cache. */
   default Cursor scanOnce(KeyRange range) {
     return scan(range);

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 /** A machine: a disk and a wall clock, which outlast the processes that run on it. */
 public final class Host {
 
+  private static final long SMALL_CACHE_BYTES = 32 << 10;
+  private static final double MISS_CHANCE = 0.2;
+
   private final World world;
   private final String address;
   private SimStore store;
@@ -16,7 +19,7 @@ public final class Host {
   Host(World world, String address) {
     this.world = world;
     this.address = address;
-    store = new SimStore(world.random());
+    store = newStore(world);
   }
 
   public World world() {
@@ -74,7 +77,17 @@ public final class Host {
   /** Crashes, and swaps the disk for an empty one. */
   public void wipe() {
     crash();
-    store = new SimStore(world.random());
+    store = newStore(world);
+  }
+
+  /** Some seeds evict rows all the time, and some find that reads need the disk. */
+  private static SimStore newStore(World world) {
+    SimStore store = new SimStore(world.random());
+    if (world.seed() % 2 == 0) {
+      store.setCacheBytes(SMALL_CACHE_BYTES);
+    }
+    store.setMissChance(world.seed() % 3 == 2 ? MISS_CHANCE : 0);
+    return store;
   }
 
   double stallChance() {

@@ -1,8 +1,14 @@
 package org.branchgraph.sim.world;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.ByteCache;
+import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -22,7 +28,11 @@ public final class SimStore implements Store {
   private @Nullable Treap[] sampled = current;
 
   private int statesSinceFlush = 1;
+  private final Multiset<Integer> scans = HashMultiset.create();
   private long steps;
+  private @Nullable ByteCache cache;
+  private long cacheBytes = 4 << 20;
+  private double missChance;
 
   public SimStore(RandomGenerator random) {
     this.random = random;
@@ -36,7 +46,46 @@ public final class SimStore implements Store {
 
   @Override
   public Cursor scan(KeyRange range) {
+    if (range.column() == Column.GRAPH && range.from().length >= Keys.LAYER_BYTES) {
+      scans.add(Keys.layer(range.from()));
+    }
     return new TreapCursor(current[range.column().ordinal()], range, () -> steps++);
+  }
+
+  /** How many cursors have been opened in the layer. */
+  public long scansOf(int layer) {
+    return scans.count(layer);
+  }
+
+  /** Sizes the cache, unless that is in use already. */
+  void setCacheBytes(long bytes) {
+    cacheBytes = bytes;
+  }
+
+  @Override
+  public ByteCache cache() {
+    if (cache == null) {
+      cache = new ByteCache(Arena.ofAuto(), cacheBytes);
+    }
+    return cache;
+  }
+
+  /** Has this share of the scans of lanes find that they need the disk. */
+  public void setMissChance(double chance) {
+    missChance = chance;
+  }
+
+  @Override
+  public boolean mayWaitForDisk() {
+    return missChance > 0;
+  }
+
+  @Override
+  public Cursor scanWithoutWaiting(KeyRange range) {
+    if (mayWaitForDisk() && random.nextDouble() < missChance) {
+      throw new CacheMiss();
+    }
+    return scan(range);
   }
 
   /** How often its cursors have stepped. Work takes no virtual time, so this stands for it. */
@@ -86,6 +135,7 @@ public final class SimStore implements Store {
   }
 
   void crash() {
+    cache = null;
     current = random.nextBoolean() ? flushed : sampled;
     flush();
   }
