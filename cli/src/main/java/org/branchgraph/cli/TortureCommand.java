@@ -3,6 +3,9 @@ package org.branchgraph.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import org.branchgraph.torture.Scenario;
 import org.branchgraph.torture.Stage;
 import org.branchgraph.torture.check.Event;
 import org.branchgraph.torture.check.History;
+import org.branchgraph.torture.check.Promise;
 import org.branchgraph.torture.check.Verdict;
 import org.branchgraph.torture.check.Violation;
 import org.branchgraph.torture.fault.FaultKind;
@@ -41,8 +45,11 @@ final class TortureCommand implements Callable<Integer> {
       boolean passed,
       long seed,
       List<String> violations,
+      Map<String, Cases> promises,
       Map<String, Long> counts,
       long weakLagMsMax) {}
+
+  private record Cases(long judged, long broken) {}
 
   @Mixin private Output output;
 
@@ -78,7 +85,9 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--port", description = "Its first port. Default: a free one.")
   private int port;
 
-  @Option(names = "--no-partner", description = "Leave sync out of the mixed scenario.")
+  @Option(
+      names = "--no-partner",
+      description = "Leave sync out of the mixed and promises scenarios.")
   private boolean noPartner;
 
   @Option(
@@ -127,6 +136,7 @@ final class TortureCommand implements Callable<Integer> {
                 Duration.ofSeconds(seconds),
                 scale,
                 seed,
+                TortureCommand::runCommand,
                 output::progress);
         verdict =
             Trouble.keepingLogs(
@@ -163,7 +173,7 @@ final class TortureCommand implements Callable<Integer> {
     if (config != null) {
       return Stream.of(config, partner)
           .filter(Objects::nonNull)
-          .map(file -> new Stage.Side(Database.connect(Objects.requireNonNull(file)), null))
+          .map(file -> new Stage.Side(Database.connect(Objects.requireNonNull(file)), file, null))
           .toList();
     }
     ClusterSpec spec = ClusterSpec.defaults().withRetention(Stage.RETENTION);
@@ -173,8 +183,22 @@ final class TortureCommand implements Callable<Integer> {
       specs.add(spec);
     }
     return scratch.start(specs).stream()
-        .map(local -> new Stage.Side(local.connect(), local))
+        .map(local -> new Stage.Side(local.connect(), local.clientConfig(), local))
         .toList();
+  }
+
+  private static long runCommand(List<String> arguments) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    String[] all = Stream.concat(arguments.stream(), Stream.of("--json")).toArray(String[]::new);
+    if (Main.run(new PrintWriter(out), new PrintWriter(err), all) != 0) {
+      throw new IllegalStateException(arguments + " failed: " + err + out);
+    }
+    try {
+      return new ObjectMapper().readTree(out.toString()).path("stamp").asLong();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void report(Verdict verdict) {
@@ -184,12 +208,24 @@ final class TortureCommand implements Callable<Integer> {
         .forEach((kind, count) -> counts.put(kind.name().toLowerCase(Locale.ROOT), count));
     List<String> violations = verdict.violations().stream().map(Violation::toString).toList();
     var text = new StringBuilder();
+    Map<String, Cases> promises = new LinkedHashMap<>();
+    for (Promise promise : Promise.values()) {
+      long judged = verdict.judged().getOrDefault(promise, 0L);
+      long broken = verdict.broken().getOrDefault(promise, 0L);
+      promises.put(promise.toString(), new Cases(judged, broken));
+      String result = judged == 0 ? "not tested" : broken == 0 ? "held" : broken + " broken";
+      text.append(
+          "%-2s %-18s %8d judged  %-12s %s%n"
+              .formatted(promise.guarantee(), promise, judged, result, promise.statement()));
+    }
+    text.append('\n');
     counts.forEach((kind, count) -> text.append("%-18s %d%n".formatted(kind, count)));
     text.append("%-18s %d%n".formatted("weak_lag_ms_max", verdict.lagMax().toMillis()));
     violations.forEach(violation -> text.append("BROKEN ").append(violation).append('\n'));
-    text.append(verdict.passed() ? "Every promise held." : "Failed, with seed " + seed + ".");
+    text.append(verdict.passed() ? "No promise was broken." : "Failed, with seed " + seed + ".");
     output.result(
-        new Report(verdict.passed(), seed, violations, counts, verdict.lagMax().toMillis()),
+        new Report(
+            verdict.passed(), seed, violations, promises, counts, verdict.lagMax().toMillis()),
         text.toString());
   }
 

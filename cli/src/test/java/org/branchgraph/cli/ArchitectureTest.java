@@ -91,6 +91,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void theJudgeOfHistoriesUsesOnlyTheJdk() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.branchgraph.torture.check")
+        .should()
+        .dependOnClassesThat()
+        .resideOutsideOfPackages("org.branchgraph.torture.check", "java..", "org.jspecify..")
+        .check(CLASSES);
+  }
+
+  @Test
   void clientsAndCheckersKnowOnlyThePublicApi() {
     noClasses()
         .that()

@@ -14,6 +14,13 @@ class TortureTest {
   }
 
   @Test
+  void everyPromiseIsTestedAndTheJudgeCatchesEveryForgery() {
+    JsonNode report =
+        report("promises", "--seconds=25", "--faults=partition,partial,pause-majority");
+    assertThat(report.at("/promises/judge/judged").asInt()).isGreaterThanOrEqualTo(30);
+  }
+
+  @Test
   void aFullDiskCostsNoCommit() {
     JsonNode counts = torture("mixed", "--seconds=10", "--faults=full-disk", "--no-partner");
     assertThat(counts.get("faults").asInt()).isPositive();
@@ -38,9 +45,13 @@ class TortureTest {
   }
 
   private static JsonNode torture(String... arguments) {
+    return report(arguments).get("counts");
+  }
+
+  private static JsonNode report(String... arguments) {
     Cli run =
         Cli.run(Stream.concat(Stream.of("torture", "--json"), Stream.of(arguments)).toArray());
     assertThat(run.exitCode()).as(run.err() + run.out()).isZero();
-    return run.document().get("counts");
+    return run.document();
   }
 }

@@ -19,6 +19,7 @@ import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
 import org.branchgraph.torture.check.Event.Standing;
 import org.branchgraph.torture.check.Event.Txn;
+import org.branchgraph.torture.check.Event.Write;
 import org.branchgraph.torture.check.Verdict.Evidence;
 import org.branchgraph.torture.work.Recorder;
 
@@ -104,13 +105,15 @@ final class HubStorm {
                           "hub",
                           branch.name(),
                           Level.STRONG,
+                          false,
                           began,
                           System.nanoTime(),
                           0,
                           0,
                           snapshot,
+                          0,
                           List.of(),
-                          Map.of(own, id),
+                          List.of(new Write(own, id)),
                           Outcome.COMMITTED,
                           committed)));
       return stamp.isPresent() ? 1 : 0;

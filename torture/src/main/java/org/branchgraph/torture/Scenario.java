@@ -1,17 +1,21 @@
 package org.branchgraph.torture;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.branchgraph.bench.Mirrors;
+import org.branchgraph.torture.check.Forgeries;
 import org.branchgraph.torture.check.Verdict;
+import org.branchgraph.torture.check.Verdict.Demands;
 import org.branchgraph.torture.check.Verdict.Evidence;
 import org.branchgraph.torture.work.Recorder;
 
 /** The runs that there are. Each records a history, which one checker judges. */
 public enum Scenario {
-  /** Transactions, forks, collection and sync at once, under every fault. */
+  /** The work of {@link #MIXED} under each fault at least once. Every promise must be tested. */
+  PROMISES,
+  /** Transactions, forks, merges, restores, collection and sync at once, under every fault. */
   MIXED,
   /** Garbage is revived under back-to-back passes, with cycles of up to 20,000 entities. */
   COLLECTOR,
@@ -20,22 +24,20 @@ public enum Scenario {
   /** 256 clients link to a hub with 3 million incoming links. */
   HUB;
 
-  /** A call gets its timeout, and some slack for a busy machine. */
-  private static final Duration CALL_SLACK = Duration.ofSeconds(2);
-
   public boolean usesPartner() {
-    return this == MIXED || this == SYNC;
+    return this == PROMISES || this == MIXED || this == SYNC;
   }
 
   public Verdict run(Stage stage, Recorder recorder) {
-    Map<Evidence, Long> least = Map.of();
+    Demands demands = atLeast(Map.of());
     try {
-      least =
+      demands =
           switch (this) {
-            case MIXED -> new UnderFaults(stage, recorder).mixed();
-            case COLLECTOR -> new UnderFaults(stage, recorder).collector();
-            case SYNC -> new CrashingSync(stage, recorder).run();
-            case HUB -> new HubStorm(stage, recorder).run();
+            case PROMISES -> new UnderFaults(stage, recorder).promises();
+            case MIXED -> atLeast(new UnderFaults(stage, recorder).mixed());
+            case COLLECTOR -> atLeast(new UnderFaults(stage, recorder).collector());
+            case SYNC -> atLeast(new CrashingSync(stage, recorder).run());
+            case HUB -> atLeast(new HubStorm(stage, recorder).run());
           };
       verifyStoredState(stage.source(), stage, recorder);
       if (stage.partner() != null) {
@@ -45,7 +47,16 @@ public enum Scenario {
       recorder.surprise("the run could not go on: " + e);
     }
     stage.progress().accept("Judging the history");
-    return Verdict.of(recorder.history(), Recorder.TIMEOUT.plus(CALL_SLACK), least);
+    Verdict verdict = Verdict.of(recorder.history(), demands);
+    if (this == PROMISES && verdict.passed()) {
+      stage.progress().accept("Doctoring the history, to see that the judge objects");
+      return Forgeries.tryOn(recorder.history(), demands);
+    }
+    return verdict;
+  }
+
+  private static Demands atLeast(Map<Evidence, Long> work) {
+    return new Demands(Recorder.CALL_MAX, work, Set.of());
   }
 
   private static void verifyStoredState(Stage.Side side, Stage stage, Recorder recorder) {

@@ -1,5 +1,6 @@
 package org.branchgraph.torture;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import org.branchgraph.local.LocalCluster;
 import org.branchgraph.torture.check.History;
 import org.branchgraph.torture.fault.FaultKind;
 import org.branchgraph.torture.fault.Nemesis;
+import org.branchgraph.torture.work.CommandLine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +29,16 @@ public record Stage(
     Duration duration,
     double scale,
     long seed,
+    CommandLine commands,
     Consumer<String> progress) {
   /** Long enough for a sweep to be raced, and short enough that there are many. */
   public static final String RETENTION = "5s";
 
   /**
+   * @param config its client.json
    * @param local its processes, unless faults come from outside
    */
-  public record Side(Database database, @Nullable LocalCluster local) {
+  public record Side(Database database, Path config, @Nullable LocalCluster local) {
     Optional<Nemesis> nemesis(History history, SplittableRandom random, Consumer<String> progress) {
       return Optional.ofNullable(local)
           .map(nodes -> new Nemesis(nodes, database, history, random, progress));

@@ -3,11 +3,13 @@ package org.branchgraph.torture;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.StatusQuery;
@@ -17,17 +19,19 @@ import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.branchgraph.torture.check.Promise;
+import org.branchgraph.torture.check.Verdict.Demands;
 import org.branchgraph.torture.check.Verdict.Evidence;
 import org.branchgraph.torture.fault.FaultKind;
 import org.branchgraph.torture.work.Recorder;
 import org.branchgraph.torture.work.Revivals;
+import org.branchgraph.torture.work.StaleHandles;
+import org.branchgraph.torture.work.Studies;
 import org.branchgraph.torture.work.Transactions;
 
 /** The scenarios in which clients keep working for a set time while faults come and go. */
 final class UnderFaults {
-  /** With a longer one, garbage would not fall due within a run. */
-  private static final Duration RETENTION_MAX = Duration.ofSeconds(30);
-
+  private static final int STUDIES_AT_ONCE = 6;
   private static final List<FaultKind> PARTNER_FAULTS = List.of(FaultKind.KILL, FaultKind.RESTART);
 
   private final Stage stage;
@@ -36,6 +40,8 @@ final class UnderFaults {
   private final SplittableRandom seeds;
   private final Duration retention;
   private final Map<Evidence, Long> least = new EnumMap<>(Evidence.class);
+  private final boolean allNodesHoldEverything;
+  private int faultsMin;
 
   UnderFaults(Stage stage, Recorder recorder) {
     this.stage = stage;
@@ -45,6 +51,25 @@ final class UnderFaults {
     ClusterStatus status =
         database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
     this.retention = Duration.ofMillis(status.getRetentionMillis());
+    this.allNodesHoldEverything = status.getNodesCount() == status.getReplicas();
+  }
+
+  /** As {@link #mixed}, but it goes on until every fault has come, and must test every promise. */
+  Demands promises() {
+    List<FaultKind> faults = possibleFaults(stage.source(), stage.faults());
+    faultsMin = faults.size();
+    Set<Promise> tested =
+        EnumSet.complementOf(EnumSet.range(Promise.PROGRESS, Promise.NO_SURPRISES));
+    if (faults.stream().noneMatch(FaultKind::takesMajority)) {
+      tested.remove(Promise.MAJORITY);
+    }
+    if (faults.stream().noneMatch(FaultKind::isolates) || !allNodesHoldEverything) {
+      tested.remove(Promise.PARTITION_READS);
+    }
+    if (stage.partner() == null) {
+      tested.remove(Promise.MIRRORS);
+    }
+    return new Demands(Recorder.CALL_MAX, mixed(), tested);
   }
 
   /** Returns the evidence that the history must hold. */
@@ -56,15 +81,24 @@ final class UnderFaults {
       List<Runnable> loops = transactions.loops();
       demandPerMinute(300, Evidence.STRONG_COMMITS, Evidence.WEAK_COMMITS, Evidence.WEAK_READS);
       demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
+      var studies = new Studies(recorder, database, retention, seeds.split());
+      loops.addAll(studies.loops(STUDIES_AT_ONCE));
+      loops.add(
+          studies.restoringLoop(
+              stage.commands(), stage.source().config(), transactions::readRestored));
+      loops.add(transactions.pipeliningLoop());
+      loops.add(new StaleHandles(recorder, database).loop());
       Runnable syncAgain = () -> {};
       if (partner != null && mirrors != null) {
         loops.addAll(transactions.mirrorLoops(mirrors, partner.database()));
-        loops.add(faultsOn(partner, PARTNER_FAULTS, recorder::isStopped, Duration.ofSeconds(10)));
+        loops.add(
+            faultsOn(
+                partner, PARTNER_FAULTS, done -> recorder.isStopped(), Duration.ofSeconds(10)));
         demandPerMinute(3, Evidence.SYNCS, Evidence.MIRROR_READS);
         syncAgain = () -> transactions.finishMirrors(mirrors, partner.database());
       }
       Revivals revivals = null;
-      if (retention.compareTo(RETENTION_MAX) <= 0) {
+      if (Revivals.fallDue(retention)) {
         revivals = new Revivals(recorder, database, retention, 400);
         loops.addAll(revivals.loops(24, seeds));
         demandPerMinute(6, Evidence.GROUPS_KEPT, Evidence.GROUPS_COLLECTED);
@@ -85,7 +119,7 @@ final class UnderFaults {
   }
 
   Map<Evidence, Long> collector() {
-    if (retention.compareTo(RETENTION_MAX) > 0) {
+    if (!Revivals.fallDue(retention)) {
       throw new IllegalArgumentException("this scenario needs a retention of at most 30 s");
     }
     var revivals = new Revivals(recorder, database, retention, stage.scaled(20_000, 100));
@@ -106,7 +140,11 @@ final class UnderFaults {
         .accept("Running for " + stage.duration().toSeconds() + " s from " + Instant.now());
     long end = System.nanoTime() + stage.duration().toNanos();
     Runnable faults =
-        faultsOn(stage.source(), stage.faults(), () -> System.nanoTime() > end, Duration.ZERO);
+        faultsOn(
+            stage.source(),
+            stage.faults(),
+            done -> done >= faultsMin && System.nanoTime() > end,
+            Duration.ZERO);
     loops.add(
         () -> {
           try {
@@ -123,7 +161,7 @@ final class UnderFaults {
   }
 
   private Runnable faultsOn(
-      Stage.Side side, List<FaultKind> kinds, BooleanSupplier enough, Duration gap) {
+      Stage.Side side, List<FaultKind> kinds, IntPredicate enough, Duration gap) {
     Consumer<String> progress =
         side == stage.source()
             ? stage.progress()
@@ -131,6 +169,12 @@ final class UnderFaults {
     return side.nemesis(recorder.history(), seeds.split(), progress)
         .<Runnable>map(nemesis -> () -> nemesis.run(nemesis.possible(kinds), gap, enough))
         .orElse(() -> {});
+  }
+
+  private List<FaultKind> possibleFaults(Stage.Side side, List<FaultKind> kinds) {
+    return side.nemesis(recorder.history(), seeds.split(), line -> {})
+        .map(nemesis -> nemesis.possible(kinds))
+        .orElse(List.of());
   }
 
   /** A fork whose reply was lost exists, and keeps what was reachable when it was made. */

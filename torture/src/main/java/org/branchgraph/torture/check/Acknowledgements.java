@@ -12,8 +12,10 @@ import org.branchgraph.torture.check.Event.Txn;
 /** The highest stamp that had been acknowledged by a given time, within groups of commits. */
 final class Acknowledgements {
   private final Map<String, NavigableMap<Long, Long>> highestByTime = new HashMap<>();
+  private final Function<Txn, String> groupOf;
 
-  Acknowledgements(History history, Function<Txn, String> groupOf) {
+  private Acknowledgements(History history, Function<Txn, String> groupOf) {
+    this.groupOf = groupOf;
     history
         .all(Txn.class)
         .filter(Txn::wrote)
@@ -27,6 +29,19 @@ final class Acknowledgements {
                     .put(txn.ended(), txn.stamp());
               }
             });
+  }
+
+  static Acknowledgements ofEachBranch(History history) {
+    return new Acknowledgements(history, Txn::branch);
+  }
+
+  static Acknowledgements ofEachClient(History history) {
+    return new Acknowledgements(history, txn -> txn.client() + "\n" + txn.branch());
+  }
+
+  /** In the transaction's own group, when it began. */
+  long highestBefore(Txn txn) {
+    return highestBefore(groupOf.apply(txn), txn.began());
   }
 
   long highestBefore(String group, long time) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
@@ -29,7 +28,7 @@ final class Cycles {
 
   private Cycles() {}
 
-  static void check(History history, Model model, Consumer<Violation> report) {
+  static void check(History history, Model model, Tally tally) {
     Map<String, List<Txn>> readers =
         history
             .all(Txn.class)
@@ -40,15 +39,13 @@ final class Cycles {
           var graph = new Cycles();
           model.cellsOf(branch).forEach(graph::addWriteOrder);
           for (Txn txn : txns) {
-            txn.reads().forEach(read -> graph.addRead(txn, read, model));
+            txn.snapshotReads().forEach(read -> graph.addRead(txn, read, model));
+            tally.count(Promise.SERIALIZABILITY);
           }
           graph
               .findCycle()
-              .map(
-                  cycle ->
-                      new Violation(
-                          Violation.Promise.SERIALIZABILITY, "on " + branch + ", " + cycle))
-              .ifPresent(report);
+              .ifPresent(
+                  cycle -> tally.fail(Promise.SERIALIZABILITY, "on " + branch + ", " + cycle));
         });
   }
 

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.torture.check.Event.Fork;
+import org.branchgraph.torture.check.Event.Read;
 import org.branchgraph.torture.check.Event.Txn;
+import org.branchgraph.torture.check.Event.Write;
 
 /** What every cell of every branch must hold at every stamp, from the committed writes alone. */
 final class Model {
@@ -16,6 +18,7 @@ final class Model {
 
   private final Map<String, Fork> forks = new HashMap<>();
   private final Map<String, Map<String, Versions>> byBranchAndCell = new HashMap<>();
+  private final Map<String, Versions> byBranch = new HashMap<>();
 
   /** The writers of one cell on one branch, by rising stamp. */
   static final class Versions {
@@ -38,7 +41,7 @@ final class Model {
     }
 
     long value(int index) {
-      return writers.get(index).writes().getOrDefault(cell, 0L);
+      return lastWrite(writers.get(index), cell);
     }
 
     /** How many versions are at or below the stamp. */
@@ -64,6 +67,7 @@ final class Model {
   Model(History history) {
     history.all(Fork.class).forEach(fork -> forks.put(fork.branch(), fork));
     Map<String, Map<String, List<Txn>>> writers = new HashMap<>();
+    Map<String, List<Txn>> commits = new HashMap<>();
     history
         .all(Txn.class)
         .filter(Txn::wrote)
@@ -71,11 +75,28 @@ final class Model {
         .forEach(
             txn -> {
               var cells = writers.computeIfAbsent(txn.branch(), branch -> new HashMap<>());
-              for (String cell : txn.writes().keySet()) {
-                cells.computeIfAbsent(cell, unwritten -> new ArrayList<>()).add(txn);
+              for (Write write : txn.writes()) {
+                cells.computeIfAbsent(write.cell(), unwritten -> new ArrayList<>()).add(txn);
               }
+              commits.computeIfAbsent(txn.branch(), branch -> new ArrayList<>()).add(txn);
             });
     writers.forEach((branch, cells) -> cells.forEach((cell, txns) -> add(branch, cell, txns)));
+    commits.forEach((branch, txns) -> byBranch.put(branch, new Versions("", txns)));
+  }
+
+  boolean isFork(String branch) {
+    return forks.containsKey(branch);
+  }
+
+  /** When a commit that the snapshot lacks was first acknowledged; the end of time if none was. */
+  long outdatedAt(String branch, long snapshot) {
+    return byBranch.getOrDefault(branch, NEVER_WRITTEN).outdatedAt(snapshot);
+  }
+
+  long expected(Txn reader, Read read, long snapshot) {
+    return reader
+        .written(read.cell(), read.writesBefore())
+        .orElseGet(() -> valueAt(reader.branch(), read.cell(), snapshot));
   }
 
   Set<String> writtenBranches() {
@@ -101,12 +122,16 @@ final class Model {
     return fork == null ? 0 : valueAt(fork.parent(), cell, Math.min(stamp, fork.forkedAt()));
   }
 
+  private static long lastWrite(Txn writer, String cell) {
+    return writer.written(cell, writer.writes().size()).orElseThrow();
+  }
+
   /** Removing what is absent changes nothing, so nobody need conflict with it. */
   private void add(String branch, String cell, List<Txn> writers) {
     List<Txn> changing = new ArrayList<>();
     long before = -1;
     for (Txn writer : writers) {
-      long value = writer.writes().getOrDefault(cell, 0L);
+      long value = lastWrite(writer, cell);
       if (value != before) {
         changing.add(writer);
       }

@@ -7,69 +7,82 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import org.branchgraph.torture.check.Event.Backup;
 import org.branchgraph.torture.check.Event.Fork;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
 import org.branchgraph.torture.check.Event.Sync;
 import org.branchgraph.torture.check.Event.Txn;
-import org.branchgraph.torture.check.Violation.Promise;
 
-/** Checks outcomes, and the stamps that commits, forks and syncs were given. */
+/** Checks outcomes, and the stamps that commits, forks, syncs and backups were given. */
 final class Ordering {
   private final History history;
-  private final Consumer<Violation> report;
+  private final Tally tally;
+  private final Acknowledgements all;
 
-  private Ordering(History history, Consumer<Violation> report) {
+  private Ordering(History history, Tally tally) {
     this.history = history;
-    this.report = report;
+    this.tally = tally;
+    this.all = Acknowledgements.ofEachBranch(history);
   }
 
-  static void check(History history, Consumer<Violation> report) {
-    var ordering = new Ordering(history, report);
-    ordering.checkCommits();
-    ordering.checkForksAndSyncs();
+  static void check(History history, Tally tally) {
+    var ordering = new Ordering(history, tally);
+    history.all(Txn.class).forEach(ordering::checkOutcome);
+    ordering.checkStamps();
+    ordering.checkCopies();
     ordering.checkMirrorsHoldTheirSyncs();
   }
 
-  private void checkCommits() {
-    Function<Txn, String> session = txn -> txn.client() + "\n" + txn.branch();
-    var own = new Acknowledgements(history, session);
-    Set<String> taken = new HashSet<>();
-    for (Txn txn : history.all(Txn.class).toList()) {
-      if (txn.outcome() == Outcome.UNKNOWN) {
-        fail(Promise.OUTCOMES, "the outcome of %s could never be learned", txn);
-      }
-      if (!txn.wrote()) {
-        continue;
-      }
-      if (!taken.add(txn.stamp() + txn.branch())) {
-        fail(Promise.STAMPS, "%s shares stamp %d with another", txn, txn.stamp());
-      }
-      long floor = Math.max(txn.snapshot(), own.highestBefore(session.apply(txn), txn.began()));
-      if (txn.stamp() <= floor) {
-        fail(Promise.STAMPS, "%s got stamp %d after its client saw %d", txn, txn.stamp(), floor);
-      }
+  private void checkOutcome(Txn txn) {
+    if (txn.outcome() != Outcome.COMMITTED && !txn.writes().isEmpty()) {
+      tally.judge(
+          Promise.OUTCOMES,
+          txn.outcome() != Outcome.UNKNOWN,
+          () -> "the outcome of " + txn + " could never be learned");
+    }
+    if (txn.level() == Level.WEAK || txn.level() == Level.PAST) {
+      tally.judge(
+          Promise.NO_WEAK_CONFLICTS, txn.outcome() != Outcome.CONFLICT, () -> txn + " conflicted");
     }
   }
 
-  private void checkForksAndSyncs() {
-    var all = new Acknowledgements(history, Txn::branch);
+  private void checkStamps() {
+    var own = Acknowledgements.ofEachClient(history);
+    Set<String> taken = new HashSet<>();
+    for (Txn txn : history.all(Txn.class).filter(Txn::wrote).toList()) {
+      if (!taken.add(txn.stamp() + txn.branch())) {
+        tally.fail(Promise.STAMPS, "%s shares stamp %d with another".formatted(txn, txn.stamp()));
+      }
+      long floor = Math.max(txn.snapshot(), own.highestBefore(txn));
+      tally.judge(
+          Promise.STAMPS,
+          txn.stamp() > floor,
+          () -> "%s got stamp %d after its client saw %d".formatted(txn, txn.stamp(), floor));
+    }
+  }
+
+  private void checkCopies() {
     for (Fork fork : history.all(Fork.class).toList()) {
-      long acknowledged = all.highestBefore(fork.parent(), fork.began());
-      if (fork.demanded() != 0 && fork.forkedAt() != fork.demanded()) {
-        fail(Promise.FORKS, "%s is not at the stamp asked for", fork);
-      } else if (fork.demanded() == 0 && fork.forkedAt() < acknowledged) {
-        fail(Promise.FRESHNESS, "%s lacks the acknowledged commit %d", fork, acknowledged);
+      if (fork.demanded() == 0) {
+        checkFresh(fork, fork.parent(), fork.began(), fork.forkedAt());
+      } else {
+        tally.judge(
+            Promise.DEMANDED_STAMPS,
+            fork.forkedAt() == fork.demanded(),
+            () -> fork + " is not at the stamp asked for");
       }
     }
-    for (Sync sync : history.all(Sync.class).toList()) {
-      long acknowledged = all.highestBefore(sync.branch(), sync.began());
-      if (sync.stamp() < acknowledged) {
-        fail(Promise.FRESHNESS, "%s lacks the acknowledged commit %d", sync, acknowledged);
-      }
-    }
+    history.all(Sync.class).forEach(s -> checkFresh(s, s.branch(), s.began(), s.stamp()));
+    history.all(Backup.class).forEach(b -> checkFresh(b, b.branch(), b.began(), b.stamp()));
+  }
+
+  private void checkFresh(Event copy, String branch, long began, long stamp) {
+    long acknowledged = all.highestBefore(branch, began);
+    tally.judge(
+        Promise.FRESHNESS,
+        stamp >= acknowledged,
+        () -> copy + " lacks the acknowledged commit " + acknowledged);
   }
 
   private void checkMirrorsHoldTheirSyncs() {
@@ -87,17 +100,10 @@ final class Ordering {
       if (txn.outcome() == Outcome.COMMITTED
           && synced != null
           && txn.snapshot() < synced.getValue()) {
-        fail(
+        tally.fail(
             Promise.MIRRORS,
-            "%s read at %d after a sync to %d",
-            txn,
-            txn.snapshot(),
-            synced.getValue());
+            "%s read at %d after a sync to %d".formatted(txn, txn.snapshot(), synced.getValue()));
       }
     }
-  }
-
-  private void fail(Promise promise, String evidence, Object... details) {
-    report.accept(new Violation(promise, evidence.formatted(details)));
   }
 }

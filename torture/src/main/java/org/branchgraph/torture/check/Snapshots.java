@@ -2,90 +2,93 @@ package org.branchgraph.torture.check;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.torture.check.Event.Dependency;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
 import org.branchgraph.torture.check.Event.Read;
 import org.branchgraph.torture.check.Event.Txn;
-import org.branchgraph.torture.check.Violation.Promise;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares every value read with the model. A difference is a lost commit, part of a commit, a
- * refused commit that took effect, a leak between branches, or a mirror in a state that its source
- * never had.
+ * refused commit that took effect, an edit seen out of turn, a leak between branches, or a mirror
+ * or a restore in a state that its source never had.
  */
 final class Snapshots {
-  private Snapshots() {}
+  private final Map<Long, Txn> byId = new HashMap<>();
+  private final Model model;
+  private final Tally tally;
 
-  static void check(History history, Model model, Consumer<Violation> report) {
-    Map<Long, Txn> byId = new HashMap<>();
-    history.all(Txn.class).forEach(txn -> byId.put(txn.id(), txn));
-    history.all(Txn.class).forEach(txn -> checkReads(txn, model, byId, report));
-    history.all(Dependency.class).forEach(needs -> checkNeverDangles(needs, model, report));
+  private Snapshots(Model model, Tally tally) {
+    this.model = model;
+    this.tally = tally;
   }
 
-  private static void checkReads(
-      Txn txn, Model model, Map<Long, Txn> byId, Consumer<Violation> report) {
-    boolean asDemanded =
-        txn.level() == Level.PAST
-            ? txn.snapshot() == txn.demanded()
-            : txn.snapshot() >= txn.demanded();
-    if (!txn.reads().isEmpty() && !asDemanded) {
-      report.accept(
-          new Violation(
-              Promise.SNAPSHOTS,
+  static void check(History history, Model model, Tally tally) {
+    var snapshots = new Snapshots(model, tally);
+    history.all(Txn.class).forEach(txn -> snapshots.byId.put(txn.id(), txn));
+    history.all(Txn.class).filter(txn -> !txn.reads().isEmpty()).forEach(snapshots::checkReads);
+    history.all(Dependency.class).forEach(snapshots::checkNeverDangles);
+  }
+
+  private void checkReads(Txn txn) {
+    if (txn.demanded() != 0) {
+      tally.judge(
+          Promise.DEMANDED_STAMPS,
+          txn.level() == Level.PAST
+              ? txn.snapshot() == txn.demanded()
+              : txn.snapshot() >= txn.demanded(),
+          () ->
               "%s asked for stamp %d and read at %d"
-                  .formatted(txn, txn.demanded(), txn.snapshot())));
+                  .formatted(txn, txn.demanded(), txn.snapshot()));
     }
     for (Read read : txn.reads()) {
-      long expected = model.valueAt(txn.branch(), read.cell(), txn.snapshot());
+      long expected = model.expected(txn, read, txn.snapshot());
       if (read.value() != expected) {
         Txn writer = byId.get(read.value());
-        report.accept(
-            new Violation(
-                promiseBroken(txn, writer),
-                "%s read %s at %d and got %s, not %s"
-                    .formatted(
-                        txn,
-                        read.cell(),
-                        txn.snapshot(),
-                        describe(read.value(), writer),
-                        describe(expected, byId.get(expected)))));
+        boolean isDirty =
+            writer != null && writer.id() != txn.id() && writer.outcome() != Outcome.COMMITTED;
+        tally.fail(
+            isDirty ? Promise.OUTCOMES : promiseOf(txn),
+            "%s read %s at %d and got %s, not %s"
+                .formatted(
+                    txn, read.cell(), txn.snapshot(), describe(read.value()), describe(expected)));
         return;
       }
     }
+    tally.count(promiseOf(txn));
   }
 
-  private static Promise promiseBroken(Txn reader, @Nullable Txn writer) {
-    if (reader.level() == Level.MIRROR) {
-      return Promise.MIRRORS;
+  private Promise promiseOf(Txn reader) {
+    if (reader.pipelined()) {
+      return Promise.PIPELINING;
     }
-    if (writer != null && writer.outcome() != Outcome.COMMITTED) {
-      return Promise.OUTCOMES;
-    }
-    boolean foreign = writer != null && !writer.branch().equals(reader.branch());
-    return foreign ? Promise.FORKS : Promise.SNAPSHOTS;
+    return switch (reader.level()) {
+      case MIRROR -> Promise.MIRRORS;
+      case RESTORED -> Promise.RESTORES;
+      case STRONG, WEAK, PAST -> model.isFork(reader.branch()) ? Promise.FORKS : Promise.SNAPSHOTS;
+    };
   }
 
-  private static String describe(long value, @Nullable Txn writer) {
+  private String describe(long value) {
+    Txn writer = byId.get(value);
     if (writer == null) {
       return value == 0 ? "nothing" : "the unknown value " + value;
     }
     return "the write of %s (%s, stamp %d)".formatted(writer, writer.outcome(), writer.stamp());
   }
 
-  private static void checkNeverDangles(Dependency needs, Model model, Consumer<Violation> report) {
+  private void checkNeverDangles(Dependency needs) {
     for (String branch : model.writtenBranches()) {
       Stream.of(needs.link(), needs.entity())
           .flatMap(cell -> model.versions(branch, cell).writers().stream())
-          .filter(txn -> model.valueAt(branch, needs.link(), txn.stamp()) != 0)
-          .filter(txn -> model.valueAt(branch, needs.entity(), txn.stamp()) == 0)
-          .findFirst()
-          .map(txn -> new Violation(Promise.LINKS, txn + " left " + needs.link() + " dangling"))
-          .ifPresent(report);
+          .forEach(
+              txn ->
+                  tally.judge(
+                      Promise.LINKS,
+                      model.valueAt(branch, needs.link(), txn.stamp()) == 0
+                          || model.valueAt(branch, needs.entity(), txn.stamp()) != 0,
+                      () -> txn + " left " + needs.link() + " dangling"));
     }
   }
 }

@@ -2,107 +2,129 @@ package org.branchgraph.torture.check;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.branchgraph.torture.check.Event.Fault;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.MustServe;
+import org.branchgraph.torture.check.Event.NoMajority;
 import org.branchgraph.torture.check.Event.Outcome;
-import org.branchgraph.torture.check.Event.Read;
 import org.branchgraph.torture.check.Event.Txn;
-import org.branchgraph.torture.check.Violation.Promise;
 
-/** Checks how stale reads were, and whether answers came in time. */
+/** Checks how stale reads were, and that answers came when they had to and only when they could. */
 final class Timing {
-  private static final long LAG_MAX_NANOS = TimeUnit.SECONDS.toNanos(5);
-
+  private final List<Txn> txns;
   private final Model model;
-  private final List<Fault> faults;
-  private final Consumer<Violation> report;
+  private final Outages outages;
+  private final Acknowledgements own;
+  private final Tally tally;
   private long lagMaxNanos;
 
-  private Timing(History history, Model model, Consumer<Violation> report) {
+  private Timing(History history, Model model, Tally tally) {
+    this.txns = history.all(Txn.class).toList();
     this.model = model;
-    this.faults = history.all(Fault.class).toList();
-    this.report = report;
+    this.outages = new Outages(history);
+    this.own = Acknowledgements.ofEachClient(history);
+    this.tally = tally;
   }
 
-  /** Returns the greatest lag of a weak read while the cluster was connected. */
-  static Duration check(
-      History history, Model model, Duration callMax, Consumer<Violation> report) {
-    var timing = new Timing(history, model, report);
-    for (Txn txn : history.all(Txn.class).toList()) {
-      timing.checkStaleness(txn);
-      if (txn.slowestCallNanos() > callMax.toNanos()) {
-        timing.fail(Promise.AVAILABILITY, txn, "stalled", txn.slowestCallNanos());
-      }
-    }
-    history.all(MustServe.class).forEach(window -> timing.checkServed(window, history));
+  /** Returns the greatest lag of a weak read whose client was not cut off. */
+  static Duration check(History history, Model model, Duration callMax, Tally tally) {
+    var timing = new Timing(history, model, tally);
+    timing.txns.forEach(txn -> timing.checkTransaction(txn, callMax));
+    history.all(MustServe.class).forEach(timing::checkServed);
+    history.all(NoMajority.class).forEach(timing::checkRefused);
     return Duration.ofNanos(timing.lagMaxNanos);
   }
 
-  private void checkStaleness(Txn txn) {
-    long outdatedAt = Long.MAX_VALUE;
-    for (Read read : txn.reads()) {
-      outdatedAt =
-          Math.min(
-              outdatedAt, model.versions(txn.branch(), read.cell()).outdatedAt(txn.snapshot()));
+  private void checkTransaction(Txn txn, Duration callMax) {
+    if (!txn.pipelined()) {
+      long slowest = txn.slowestCallNanos();
+      judge(Promise.TIMEOUTS, slowest <= callMax.toNanos(), txn, "stalled for", slowest);
     }
-    if (outdatedAt >= txn.began()) {
+    if (txn.reads().isEmpty()) {
       return;
     }
-    long lag = txn.began() - outdatedAt;
     if (txn.level() == Level.STRONG && txn.outcome() == Outcome.COMMITTED) {
-      fail(Promise.FRESHNESS, txn, "missed a commit that had been acknowledged", lag);
-    } else if (txn.level() == Level.WEAK && !isDisconnected(txn)) {
-      lagMaxNanos = Math.max(lagMaxNanos, lag);
-      if (lag > LAG_MAX_NANOS) {
-        fail(Promise.LAG, txn, "missed a commit that had been acknowledged", lag);
+      checkStrongSnapshot(txn);
+    } else if (txn.level() == Level.WEAK) {
+      checkWeakSnapshot(txn);
+    }
+  }
+
+  /** One that moves forward may lie below a commit that changed nothing that it read. */
+  private void checkStrongSnapshot(Txn txn) {
+    long outdatedAt =
+        txn.snapshotReads()
+            .mapToLong(read -> model.versions(txn.branch(), read.cell()).outdatedAt(txn.snapshot()))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long lag = lag(txn, outdatedAt);
+    judge(Promise.FRESHNESS, lag == 0, txn, "missed a commit that was acknowledged for", lag);
+  }
+
+  private void checkWeakSnapshot(Txn txn) {
+    long lag = lag(txn, model.outdatedAt(txn.branch(), txn.snapshot()));
+    long ownLast = own.highestBefore(txn);
+    boolean isExcused = outages.excuse(txn);
+    long age = txn.snapshotAgeNanos();
+    boolean isTrue =
+        age > Outages.LAG_MAX_NANOS
+            ? isExcused
+            : lag <= Outages.LAG_MAX_NANOS && txn.snapshot() >= ownLast;
+    judge(
+        Promise.SNAPSHOT_AGE,
+        isTrue,
+        txn,
+        "gave an age of " + age / 1_000_000 + " ms, and lagged by",
+        lag);
+    if (isExcused) {
+      return;
+    }
+    lagMaxNanos = Math.max(lagMaxNanos, lag);
+    judge(Promise.LAG, lag <= Outages.LAG_MAX_NANOS, txn, "lagged by", lag);
+    if (ownLast != 0) {
+      judge(
+          Promise.OWN_COMMITS,
+          txn.snapshot() >= ownLast,
+          txn,
+          "missed its client's commit, and lagged by",
+          lag);
+    }
+  }
+
+  private static long lag(Txn txn, long outdatedAt) {
+    return txn.began() - Math.min(outdatedAt, txn.began());
+  }
+
+  private void checkServed(MustServe window) {
+    List<Txn> served =
+        txns.stream()
+            .filter(txn -> txn.began() >= window.began() && txn.ended() <= window.ended())
+            .filter(txn -> txn.level() == Level.WEAK && !txn.reads().isEmpty())
+            .toList();
+    for (String client : window.clients()) {
+      tally.judge(
+          Promise.PARTITION_READS,
+          served.stream().anyMatch(txn -> txn.client().equals(client)),
+          () -> client + " served no weak read in " + window);
+    }
+  }
+
+  private void checkRefused(NoMajority window) {
+    for (Txn txn : txns) {
+      boolean isStrong = txn.level() == Level.STRONG;
+      boolean isAnswered = txn.wrote() || (isStrong && !txn.reads().isEmpty());
+      if (window.covers(txn) && (isStrong || !txn.writes().isEmpty())) {
+        tally.judge(
+            Promise.MAJORITY,
+            !isAnswered || txn.ended() > window.ended(),
+            () -> outages.describe(txn) + " was answered without a majority");
       }
     }
   }
 
-  private boolean isDisconnected(Txn txn) {
-    return faults.stream().anyMatch(fault -> fault.disconnects() && overlaps(fault, txn));
-  }
-
-  /** A replica that has caught up may still be as far behind as a connected one. */
-  private static boolean overlaps(Fault fault, Txn txn) {
-    return txn.ended() >= fault.began() && txn.began() - LAG_MAX_NANOS <= fault.ended();
-  }
-
-  private void checkServed(MustServe window, History history) {
-    Set<String> unserved = new TreeSet<>(window.clients());
-    history
-        .all(Txn.class)
-        .filter(txn -> txn.level() == Level.WEAK && !txn.reads().isEmpty())
-        .filter(txn -> txn.began() >= window.began() && txn.ended() <= window.ended())
-        .forEach(txn -> unserved.remove(txn.client()));
-    if (!unserved.isEmpty()) {
-      String during =
-          during(fault -> fault.began() <= window.began() && fault.ended() >= window.ended());
-      report.accept(
-          new Violation(Promise.AVAILABILITY, unserved + " served no weak read" + during));
-    }
-  }
-
-  private void fail(Promise promise, Txn txn, String what, long nanos) {
-    report.accept(
-        new Violation(
-            promise,
-            "%s through %s %s for %d ms%s"
-                .formatted(
-                    txn, txn.client(), what, nanos / 1_000_000, during(f -> overlaps(f, txn)))));
-  }
-
-  private String during(Predicate<Fault> near) {
-    return faults.stream()
-        .filter(near)
-        .map(f -> "; near: " + f.description())
-        .collect(Collectors.joining());
+  private void judge(Promise promise, boolean held, Txn txn, String what, long nanos) {
+    tally.judge(
+        promise,
+        held,
+        () -> "%s %s %d ms".formatted(outages.describe(txn), what, nanos / 1_000_000));
   }
 }

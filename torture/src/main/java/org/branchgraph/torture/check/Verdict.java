@@ -1,25 +1,32 @@
 package org.branchgraph.torture.check;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.branchgraph.torture.check.Event.Census;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
+import org.branchgraph.torture.check.Event.StaleCall;
 import org.branchgraph.torture.check.Event.Txn;
-import org.branchgraph.torture.check.Violation.Promise;
 
 /**
  * The judgement of a history.
  *
  * @param violations the first few of each promise
- * @param counts how much of each kind of evidence there was
+ * @param judged for each promise, the cases that could have broken it
+ * @param broken for each promise, those that did
+ * @param counts how much of each kind of work was done
  */
-public record Verdict(List<Violation> violations, Map<Evidence, Long> counts, Duration lagMax) {
-  private static final int KEPT_PER_PROMISE = 5;
+public record Verdict(
+    List<Violation> violations,
+    Map<Promise, Long> judged,
+    Map<Promise, Long> broken,
+    Map<Evidence, Long> counts,
+    Duration lagMax) {
+  /** Under faults a call may also fail to find out that its branch is gone. */
+  private static final Set<String> UNANSWERED = Set.of("UNAVAILABLE", "OUTCOME_UNKNOWN");
 
   public enum Evidence {
     STRONG_COMMITS,
@@ -30,64 +37,92 @@ public record Verdict(List<Violation> violations, Map<Evidence, Long> counts, Du
     REFUSALS,
     FORKS,
     SYNCS,
+    BACKUPS,
     FAULTS,
     GROUPS_KEPT,
     GROUPS_COLLECTED
   }
 
   /**
+   * What a history is held to.
+   *
    * @param callMax the longest that a call may take
-   * @param least the evidence that the history must hold
+   * @param least the work that it must hold
+   * @param tested the promises for which it must hold a case
    */
-  public static Verdict of(History history, Duration callMax, Map<Evidence, Long> least) {
-    List<Violation> violations = new ArrayList<>();
-    Map<Promise, Integer> broken = new EnumMap<>(Promise.class);
-    Consumer<Violation> report =
-        violation -> {
-          if (broken.merge(violation.promise(), 1, Integer::sum) <= KEPT_PER_PROMISE) {
-            violations.add(violation);
-          }
-        };
+  public record Demands(Duration callMax, Map<Evidence, Long> least, Set<Promise> tested) {}
+
+  public static Verdict of(History history, Demands demands) {
+    return of(history, demands, new Tally());
+  }
+
+  static Verdict of(History history, Demands demands, Tally tally) {
     var model = new Model(history);
-    Snapshots.check(history, model, report);
-    Cycles.check(history, model, report);
-    Ordering.check(history, report);
-    Duration lagMax = Timing.check(history, model, callMax, report);
-    history.all(Census.class).forEach(census -> checkCensus(census, report));
+    Snapshots.check(history, model, tally);
+    Cycles.check(history, model, tally);
+    Ordering.check(history, tally);
+    Duration lagMax = Timing.check(history, model, demands.callMax(), tally);
+    history.all(Event.Study.class).forEach(study -> ThreeWay.check(study, tally));
+    history.all(Census.class).forEach(census -> checkCensus(census, tally));
+    history
+        .all(StaleCall.class)
+        .filter(call -> !UNANSWERED.contains(call.error()))
+        .forEach(
+            call ->
+                tally.judge(
+                    Promise.DELETED_BRANCHES, call.error().equals("NOT_FOUND"), call::toString));
     history
         .all(Event.Surprise.class)
-        .forEach(one -> report.accept(new Violation(Promise.NO_SURPRISES, one.description())));
-    Map<Evidence, Long> counts = new EnumMap<>(Evidence.class);
-    for (Evidence kind : Evidence.values()) {
-      long count = history.all(Event.class).filter(event -> isEvidence(event, kind)).count();
-      counts.put(kind, count);
-      if (count < least.getOrDefault(kind, 0L)) {
-        String evidence = "%d %s, of at least %d".formatted(count, kind, least.get(kind));
-        report.accept(new Violation(Promise.PROGRESS, evidence));
-      }
-    }
-    return new Verdict(List.copyOf(violations), counts, lagMax);
+        .forEach(one -> tally.fail(Promise.NO_SURPRISES, one.description()));
+    history.all(Event.Fault.class).forEach(survived -> tally.count(Promise.NO_SURPRISES));
+    Map<Evidence, Long> counts = checkProgress(history, demands, tally);
+    return new Verdict(List.copyOf(tally.violations), tally.judged, tally.broken, counts, lagMax);
   }
 
   public boolean passed() {
     return violations.isEmpty();
   }
 
-  private static void checkCensus(Census census, Consumer<Violation> report) {
+  private static Map<Evidence, Long> checkProgress(History history, Demands demands, Tally tally) {
+    Map<Evidence, Long> counts = new EnumMap<>(Evidence.class);
+    for (Evidence kind : Evidence.values()) {
+      counts.put(kind, history.all(Event.class).filter(event -> isEvidence(event, kind)).count());
+    }
+    demands
+        .least()
+        .forEach(
+            (kind, least) ->
+                tally.judge(
+                    Promise.PROGRESS,
+                    counts.getOrDefault(kind, 0L) >= least,
+                    () -> "%d %s, of at least %d".formatted(counts.get(kind), kind, least)));
+    for (Promise promise : demands.tested()) {
+      tally.judge(
+          Promise.PROGRESS, tally.judged.containsKey(promise), () -> "nothing tested " + promise);
+    }
+    return counts;
+  }
+
+  private static void checkCensus(Census census, Tally tally) {
     boolean whole = census.found() == census.size();
+    Promise promise =
+        switch (census.standing()) {
+          case REACHABLE, HELD, YOUNG -> Promise.COLLECTION;
+          case GARBAGE, OVERDUE -> Promise.GARBAGE;
+          case MIRRORED -> Promise.MIRRORS;
+        };
     boolean allowed =
         switch (census.standing()) {
           case REACHABLE, HELD, YOUNG, MIRRORED -> whole;
           case GARBAGE -> whole || census.found() == 0;
           case OVERDUE -> census.found() == 0;
         };
-    if (!allowed) {
-      report.accept(
-          new Violation(
-              census.standing() == Event.Standing.MIRRORED ? Promise.MIRRORS : Promise.COLLECTION,
-              "%s was %s, and showed %d of its %d records"
-                  .formatted(census.group(), census.standing(), census.found(), census.size())));
-    }
+    tally.judge(
+        promise,
+        allowed,
+        () ->
+            "%s was %s, and showed %d of its %d records"
+                .formatted(census.group(), census.standing(), census.found(), census.size()));
   }
 
   private static boolean isEvidence(Event event, Evidence kind) {
@@ -99,9 +134,10 @@ public record Verdict(List<Violation> violations, Map<Evidence, Long> counts, Du
       case MIRROR_READS ->
           hasRead(event, Level.MIRROR)
               || (event instanceof Census census && census.standing() == Event.Standing.MIRRORED);
-      case REFUSALS -> event instanceof Txn txn && txn.outcome() == Outcome.REFUSED;
+      case REFUSALS -> event instanceof Txn txn && txn.outcome() != Outcome.COMMITTED;
       case FORKS -> event instanceof Event.Fork;
       case SYNCS -> event instanceof Event.Sync;
+      case BACKUPS -> event instanceof Event.Backup;
       case FAULTS -> event instanceof Event.Fault;
       case GROUPS_KEPT ->
           event instanceof Census census && census.standing() == Event.Standing.REACHABLE;

@@ -20,13 +20,22 @@ public enum FaultKind {
   SPLIT,
   MOVE;
 
-  /** Whether weak reads may lag while it lasts. */
+  /** Whether it takes a majority off the network. A frozen node is still on it. */
   boolean disconnects() {
-    return needsFirewall() || this == UNSEEN_OLD_DISK || this == KILL_ALL || this == PAUSE_MAJORITY;
+    return this == UNSEEN_OLD_DISK || this == KILL_ALL;
+  }
+
+  /** Whether it cuts one node off from all the others. */
+  public boolean isolates() {
+    return this == PARTITION || this == ONE_WAY;
+  }
+
+  public boolean takesMajority() {
+    return isolates() || this == PAUSE_MAJORITY;
   }
 
   boolean needsFirewall() {
-    return this == PARTITION || this == ONE_WAY || this == PARTIAL;
+    return isolates() || this == PARTIAL;
   }
 
   @Override

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
@@ -22,6 +22,7 @@ import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
+import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
 import org.branchgraph.client.BranchgraphException;
@@ -43,6 +44,9 @@ public final class Nemesis {
 
   /** Longer than weak reads may lag, so that a failover that is too slow shows. */
   private static final Duration LONG_HOLD = Duration.ofSeconds(7);
+
+  /** On a busy machine a process runs on for a moment after SIGSTOP. */
+  private static final Duration SIGNAL_DELAY = Duration.ofMillis(250);
 
   /** The time that a node gets to notice that it is cut off. */
   private static final Duration NOTICE = Duration.ofSeconds(3);
@@ -87,15 +91,15 @@ public final class Nemesis {
     return possible;
   }
 
-  /** Goes through the kinds in random order, again and again, until it is enough. */
-  public void run(List<FaultKind> kinds, Duration gap, BooleanSupplier enough) {
+  /** Goes through the kinds in random order, again and again, until so many are enough. */
+  public void run(List<FaultKind> kinds, Duration gap, IntPredicate enough) {
     List<FaultKind> deck = new ArrayList<>();
-    while (!enough.getAsBoolean()) {
+    for (int done = 0; !enough.test(done); done++) {
       Tasks.sleep(gap.plusMillis(random.nextInt(500, 2_000)));
       if (deck.isEmpty()) {
         deck.addAll(kinds);
       }
-      if (!deck.isEmpty() && !enough.getAsBoolean()) {
+      if (!deck.isEmpty() && !enough.test(done)) {
         inject(deck.remove(random.nextInt(deck.size())));
       }
     }
@@ -142,6 +146,9 @@ public final class Nemesis {
     } finally {
       history.add(
           new Event.Fault(current + " at " + at, began, System.nanoTime(), kind.disconnects()));
+      if (kind.isolates()) {
+        history.add(new Event.CutOff(node.address(), began, System.nanoTime()));
+      }
     }
     progress.accept(
         String.format(
@@ -156,7 +163,12 @@ public final class Nemesis {
 
   private void pause(List<LocalNode> nodes) {
     nodes.forEach(LocalNode::pause);
+    Tasks.sleep(SIGNAL_DELAY);
+    long frozen = System.nanoTime();
     Tasks.sleep(hold());
+    if (nodes.size() == cluster.nodes().size() - 1) {
+      history.add(new Event.NoMajority(List.of(), frozen, System.nanoTime()));
+    }
     nodes.forEach(LocalNode::resume);
   }
 
@@ -206,6 +218,9 @@ public final class Nemesis {
     current += ", " + Disks.corrupt(node, random);
     mayStop.add(node);
     node.start();
+    recover();
+    // Damage that nobody has read would meet the next fault, and two disks of three would be lost.
+    ask(() -> Mirrors.inspector(database).check(List.of("*")));
   }
 
   /** The node may halt. Room is made only once it is down, as an operator would. */
@@ -244,9 +259,13 @@ public final class Nemesis {
     boolean allServe = cluster.nodes().size() == status().getReplicas();
     firewall.cut(cuts);
     try {
+      long cut = System.nanoTime();
       Tasks.sleep(NOTICE);
       long noticed = System.nanoTime();
       Tasks.sleep(LONG_HOLD);
+      if (others.size() == cluster.nodes().size() - 1) {
+        history.add(new Event.NoMajority(List.of(node.address()), cut, System.nanoTime()));
+      }
       if (allServe) {
         List<String> clients = cluster.nodes().stream().map(LocalNode::address).toList();
         history.add(new Event.MustServe(clients, noticed, System.nanoTime()));
@@ -274,10 +293,10 @@ public final class Nemesis {
     ask(() -> database.call(ClusterGrpc.getMoveReplicaMethod(), request.build()));
   }
 
-  /** The cluster may be making a change of its own to the same shard. */
-  private void ask(Runnable change) {
+  /** The cluster may be making a change of its own to the same shard, or find its data damaged. */
+  private void ask(Runnable call) {
     try {
-      change.run();
+      call.run();
     } catch (BranchgraphException e) {
       current += " (refused: " + e.getMessage() + ")";
     }

@@ -1,15 +1,19 @@
 package org.branchgraph.torture.work;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.client.AlreadyExistsException;
+import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.StillLinkedException;
@@ -18,9 +22,20 @@ import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
 import org.branchgraph.torture.check.Event.Read;
 import org.branchgraph.torture.check.Event.Txn;
+import org.branchgraph.torture.check.Event.Write;
 
 /** One transaction on the cells, recorded whatever becomes of it. */
 final class Attempt {
+  /** Far more than all the timeouts of one transaction's calls together. */
+  private static final int PIPELINE_MINUTES_MAX = 2;
+
+  interface Editor {
+    /** Makes an edit with the value, and returns the cells that it writes. */
+    Map<String, Long> edit(Transaction tx, long value, SplittableRandom random);
+  }
+
+  private record Pending(CompletableFuture<List<Read>> answer, int writesBefore) {}
+
   private final Recorder recorder;
   private final String client;
   private final String branch;
@@ -30,10 +45,13 @@ final class Attempt {
   private final long id;
   private final long began = System.nanoTime();
   private final List<Read> reads = new ArrayList<>();
-  private final Map<String, Long> writes = new HashMap<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final List<Pending> pending = new ArrayList<>();
   private long snapshot;
+  private long snapshotAgeNanos;
   private long slowestCallNanos;
   private boolean mayMisname;
+  private boolean pipelined;
 
   /**
    * @param branch the name that the history uses, which for a mirror is its source's
@@ -51,40 +69,99 @@ final class Attempt {
   }
 
   void read(Function<Transaction, List<Read>> call) {
-    reads.addAll(timed(() -> call.apply(tx)));
-    snapshot = tx.snapshot();
+    answered(timed(() -> call.apply(tx)), writes.size());
   }
 
-  void edit(Cells cells, SplittableRandom random) {
-    writes.putAll(cells.edit(tx, id, random));
+  /** For the body of {@link #pipeline}. */
+  void readAsync(Function<Transaction, CompletableFuture<List<Read>>> call) {
+    pending.add(new Pending(call.apply(tx), writes.size()));
+  }
+
+  void edit(Editor editor, SplittableRandom random) {
+    editor.edit(tx, id, random).forEach((cell, value) -> writes.add(new Write(cell, value)));
   }
 
   void editGuest(Cells cells, SplittableRandom random) {
     mayMisname = true;
-    writes.putAll(cells.editGuest(tx, id, random));
+    edit(cells::editGuest, random);
   }
 
   /** Runs the body and commits. Returns the stamp, or 0 if there was no commit. */
   long run(Consumer<Attempt> body) {
+    return conclude(
+        () -> {
+          body.accept(this);
+          return timed(tx::commit);
+        });
+  }
+
+  /** Makes the body's calls and the commit without waiting. The result waits for them all. */
+  Runnable pipeline(Consumer<Attempt> body) {
+    pipelined = true;
+    body.accept(this);
+    CompletableFuture<Long> commit = tx.commitAsync();
+    return () -> conclude(() -> awaitAll(commit));
+  }
+
+  private long awaitAll(CompletableFuture<Long> commit) {
+    RuntimeException failure = null;
+    for (Pending read : pending) {
+      try {
+        answered(await(read.answer()), read.writesBefore());
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    if (failure != null && !Recorder.isRefusal(failure)) {
+      surprise("a pipelined read failed: " + failure);
+    }
+    long stamp = await(commit);
+    if (failure != null && Recorder.isRefusal(failure)) {
+      surprise("it committed after a read had failed: " + failure);
+    }
+    return stamp;
+  }
+
+  private static <T> T await(CompletableFuture<T> answer) {
+    try {
+      return answer.orTimeout(PIPELINE_MINUTES_MAX, TimeUnit.MINUTES).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void answered(List<Read> answer, int writesBefore) {
+    answer.forEach(read -> reads.add(new Read(read.cell(), read.value(), writesBefore)));
+    // A restored cluster has stamps of its own.
+    snapshot = level == Level.RESTORED ? demanded : tx.snapshot();
+    snapshotAgeNanos = tx.snapshotAge().toNanos();
+  }
+
+  private long conclude(LongSupplier commit) {
     Outcome outcome = Outcome.REFUSED;
     long stamp = 0;
     try (tx) {
-      body.accept(this);
-      stamp = timed(tx::commit);
+      stamp = commit.getAsLong();
     } catch (OutcomeUnknownException unknown) {
       try {
         stamp = Patience.resolve(unknown).orElse(0);
       } catch (IllegalStateException never) {
         outcome = Outcome.UNKNOWN;
       }
+    } catch (ConflictException e) {
+      outcome = Outcome.CONFLICT;
     } catch (RuntimeException e) {
       if (!Recorder.isRefusal(e) && !(mayMisname && isMisnamed(e))) {
-        recorder.surprise(
-            "%s transaction %d on %s through %s: %s".formatted(level, id, branch, client, e));
+        surprise(e.toString());
       }
     }
     record(stamp != 0 ? Outcome.COMMITTED : outcome, stamp);
     return stamp;
+  }
+
+  private void surprise(String what) {
+    recorder.surprise(
+        "%s transaction %d on %s through %s: %s".formatted(level, id, branch, client, what));
   }
 
   private void record(Outcome outcome, long stamp) {
@@ -94,13 +171,15 @@ final class Attempt {
             client,
             branch,
             level,
+            pipelined,
             began,
             System.nanoTime(),
             slowestCallNanos,
             demanded,
             snapshot,
+            snapshotAgeNanos,
             List.copyOf(reads),
-            Map.copyOf(writes),
+            List.copyOf(writes),
             outcome,
             stamp);
     recorder.history().add(txn);

@@ -3,13 +3,16 @@ package org.branchgraph.torture.work;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.LinkedEntity;
@@ -27,10 +30,13 @@ final class Cells {
   static final int GUESTS = 6;
 
   private static final String TYPE = "cell";
-  private static final String VALUE = "v";
+  static final String VALUE = "v";
   private static final List<String> PROPS = List.of("a", "b");
   private static final int CONTENT_REPEATS = 40;
-  private static final long GARBLED = -1;
+  static final long GARBLED = -1;
+
+  /** The client asks for no more ids than this in one request. */
+  private static final int IDS_PER_PAGE = 5_000;
 
   private record Edge(String source, String target) {
     String cell() {
@@ -74,13 +80,37 @@ final class Cells {
 
   /** Reads the entities' props, content and outgoing links. */
   List<Read> readEntities(Transaction tx, List<String> ids) {
+    return entityReads(ids, tx.getLinked(ids, true));
+  }
+
+  CompletableFuture<List<Read>> readEntitiesAsync(Transaction tx, List<String> ids) {
+    return tx.getLinkedAsync(ids, true).thenApply(found -> entityReads(ids, found));
+  }
+
+  /** Reads the props of all entities, on the second page of a long request. */
+  CompletableFuture<List<Read>> readPropsAsync(Transaction tx) {
+    List<String> ids = new ArrayList<>(Collections.nCopies(IDS_PER_PAGE, entities.getFirst()));
+    ids.addAll(entities);
+    return tx.getManyAsync(ids, false)
+        .thenApply(
+            found ->
+                found.stream()
+                    .skip(IDS_PER_PAGE - 1)
+                    .flatMap(entity -> propReads(entity.orElseThrow()))
+                    .toList());
+  }
+
+  private static Stream<Read> propReads(Entity entity) {
+    return PROPS.stream()
+        .map(prop -> new Read(entity.id() + "." + prop, valueOf(entity.props(), prop)));
+  }
+
+  private List<Read> entityReads(List<String> ids, List<Optional<LinkedEntity>> found) {
     List<Read> reads = new ArrayList<>();
-    List<Optional<LinkedEntity>> found = tx.getLinked(ids, true);
     for (int i = 0; i < ids.size(); i++) {
       String id = ids.get(i);
       LinkedEntity one = found.get(i).orElseThrow(() -> new IllegalStateException(id + " is gone"));
-      PROPS.forEach(
-          prop -> reads.add(new Read(id + "." + prop, valueOf(one.entity().props(), prop))));
+      propReads(one.entity()).forEach(reads::add);
       reads.add(new Read(id + ".content", valueOf(one.entity().content())));
       reads.addAll(linkReads(edge -> edge.source.equals(id), one.links()));
     }
@@ -168,7 +198,7 @@ final class Cells {
     return values.entrySet().stream().map(e -> new Read(e.getKey(), e.getValue())).toList();
   }
 
-  private static long valueOf(Map<String, Object> props, String name) {
+  static long valueOf(Map<String, Object> props, String name) {
     return props.getOrDefault(name, 0L) instanceof Long value ? value : GARBLED;
   }
 

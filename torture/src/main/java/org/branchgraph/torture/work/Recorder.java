@@ -17,6 +17,9 @@ public final class Recorder {
   /** Short, so that faults produce refusals and unknown outcomes. */
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** A call gets its timeout, and some slack for a busy machine. */
+  public static final Duration CALL_MAX = TIMEOUT.plusSeconds(2);
+
   private final History history = new History();
   private final String run = "t" + Integer.toHexString(ThreadLocalRandom.current().nextInt());
   private final AtomicLong ids = new AtomicLong();

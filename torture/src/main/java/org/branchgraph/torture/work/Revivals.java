@@ -32,6 +32,7 @@ public final class Revivals {
   /** Allows for the cluster's clocks being a little ahead of this one's reckoning. */
   private static final Duration CLOCK_SLACK = Duration.ofMillis(500);
 
+  private static final Duration RETENTION_MAX = Duration.ofSeconds(30);
   private static final Duration OVERDUE_AFTER = Duration.ofMinutes(2);
 
   private record Placed(Ring ring, Branch branch) {}
@@ -54,6 +55,11 @@ public final class Revivals {
     this.ringMax = ringMax;
     Branch main = database.branch("main");
     this.branches = List.of(main, main.fork(recorder.name("garden")));
+  }
+
+  /** Whether garbage falls due within a run. */
+  public static boolean fallDue(Duration retention) {
+    return retention.compareTo(RETENTION_MAX) <= 0;
   }
 
   public List<Runnable> loops(int count, SplittableRandom seeds) {
@@ -179,14 +185,7 @@ public final class Revivals {
 
   /** Counts in a snapshot of the past, which unlike other reads holds nothing back. */
   private static long count(Placed placed) {
-    return Patience.get(
-        () -> {
-          try (Transaction tx = placed.branch.transactionAt(placed.branch.latestStamp())) {
-            return placed.ring.countRecords(tx);
-          } catch (ExpiredException stalled) {
-            throw new UnavailableException("a fault outlasted retention: " + stalled);
-          }
-        });
+    return ClientSite.readPast(placed.branch, 0, placed.ring::countRecords);
   }
 
   private void record(Placed placed, Standing standing, long found) {

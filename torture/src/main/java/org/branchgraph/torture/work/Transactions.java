@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.bench.Findings;
 import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Patience;
+import org.branchgraph.bench.Tasks;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -28,10 +31,13 @@ public final class Transactions implements AutoCloseable {
   private static final String PARTNER = "partner";
   private static final int CLIENTS = 4;
   private static final int THREADS_PER_CLIENT = 4;
+  private static final int PIPELINED_AT_ONCE = 6;
   private static final int CONFINED_CLIENTS_MAX = 9;
   private static final int FORKS_MAX = 4;
   private static final Duration THINK = Duration.ofMillis(4);
   private static final Duration READER_THINK = Duration.ofMillis(20);
+  private static final Duration BEAT = Duration.ofMillis(50);
+  private static final Duration PIPELINE_GAP = Duration.ofMillis(150);
   private static final Duration FORK_GAP = Duration.ofMillis(700);
   private static final Duration SYNC_GAP = Duration.ofMillis(500);
 
@@ -39,6 +45,7 @@ public final class Transactions implements AutoCloseable {
   private final Database database;
   private final SplittableRandom seeds;
   private final Cells cells;
+  private final LongList longList;
   private final Shelf shelf = new Shelf();
   private final Map<String, Database> clients = new LinkedHashMap<>();
   private final Map<String, Branch> mirrored = new ConcurrentHashMap<>();
@@ -48,7 +55,9 @@ public final class Transactions implements AutoCloseable {
     this.database = database;
     this.seeds = seeds;
     this.cells = new Cells(recorder);
+    this.longList = new LongList(recorder);
     Branch main = database.branch("main");
+    Patience.commit(main, longList::create);
     shelf.add(main, Patience.commit(main, cells::create));
   }
 
@@ -71,12 +80,34 @@ public final class Transactions implements AutoCloseable {
     for (String node : confinedNodes()) {
       loops.add(loop(node, THINK, (slot, random) -> transact(node, slot, random)));
     }
+    clients.keySet().stream()
+        .filter(client -> !client.equals(AUDITOR))
+        .forEach(client -> loops.add(openLoop(client)));
     SplittableRandom random = seeds.split();
     loops.add(
         recorder.loop(
             "forking", FORK_GAP, () -> shelf.withAny(random, slot -> fork(slot, random))));
     loops.add(recorder.loop("deleting", FORK_GAP, () -> retireForksOver(FORKS_MAX)));
     return loops;
+  }
+
+  /** After {@link #loops}: one of its clients pipelines too, beside its blocking threads. */
+  public Runnable pipeliningLoop() {
+    String client = "client-0";
+    return loop(
+        client,
+        PIPELINE_GAP,
+        (slot, random) ->
+            Stream.generate(() -> pipeline(client, slot, random))
+                .limit(PIPELINED_AT_ONCE)
+                .toList()
+                .forEach(Runnable::run));
+  }
+
+  /** Reads {@code main} on a cluster that was restored from a backup of this stamp. */
+  public void readRestored(Database restored, long stamp) {
+    Transaction tx = restored.branch("main").transaction(Isolation.STRONG);
+    new Attempt(recorder, "restored", "main", Level.RESTORED, stamp, tx).run(this::readAll);
   }
 
   /** The part of {@link #loops} that shows that each node serves weak reads while it is cut off. */
@@ -99,6 +130,8 @@ public final class Transactions implements AutoCloseable {
     SplittableRandom sizes = seeds.split();
     Database reader = Database.connect(partner.config().withTimeout(Recorder.TIMEOUT));
     clients.put(PARTNER, reader);
+    // In small chunks the long list would take much of a short run.
+    sync(mirrors, partner, 0);
     return List.of(
         recorder.loop("syncing", SYNC_GAP, () -> sync(mirrors, partner, sizes.nextInt(20, 400))),
         loop("reading a mirror", READER_THINK, (slot, random) -> readMirror(reader, slot)));
@@ -130,6 +163,23 @@ public final class Transactions implements AutoCloseable {
         work, pause, () -> shelf.withAny(random, slot -> step.accept(slot, random)));
   }
 
+  /**
+   * Begins transactions on a beat, so that some begin in the midst of a fault that stalls the rest.
+   */
+  private Runnable openLoop(String client) {
+    SplittableRandom beats = seeds.split();
+    return () -> {
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        while (!recorder.isStopped()) {
+          SplittableRandom random = beats.split();
+          Runnable step = () -> shelf.withAny(random, slot -> transact(client, slot, random));
+          threads.execute(() -> recorder.attempt(client, step));
+          Tasks.sleep(BEAT);
+        }
+      }
+    };
+  }
+
   private void transact(String client, Shelf.Slot slot, SplittableRandom random) {
     int kind = random.nextInt(20);
     Level level = kind < 10 ? Level.STRONG : kind < 18 ? Level.WEAK : Level.PAST;
@@ -141,7 +191,7 @@ public final class Transactions implements AutoCloseable {
             .run(
                 attempt -> {
                   IntStream.range(0, reads).forEach(i -> readSome(attempt, random));
-                  IntStream.range(0, edits).forEach(i -> attempt.edit(cells, random));
+                  IntStream.range(0, edits).forEach(i -> attempt.edit(cells::edit, random));
                   if (edits > 0 && random.nextInt(5) == 0) {
                     attempt.editGuest(cells, random);
                   }
@@ -149,6 +199,31 @@ public final class Transactions implements AutoCloseable {
     if (stamp != 0 && edits > 0) {
       slot.committed(stamp);
     }
+  }
+
+  private Runnable pipeline(String client, Shelf.Slot slot, SplittableRandom random) {
+    Level level = random.nextInt(3) == 0 ? Level.STRONG : Level.WEAK;
+    return begin(client, slot, level, 0)
+        .pipeline(
+            attempt -> {
+              for (int calls = random.nextInt(2, 12); calls > 0; calls--) {
+                switch (random.nextInt(16)) {
+                  case 0 -> attempt.readAsync(cells::readPropsAsync);
+                  case 1, 2 -> attempt.readAsync(tx -> longList.read(tx, random));
+                  case 3, 4, 5, 6 ->
+                      attempt.readAsync(tx -> cells.readEntitiesAsync(tx, someEntities(random)));
+                  case 7, 8, 9, 10 -> attempt.edit(cells::edit, random);
+                  default -> attempt.edit(longList::edit, random);
+                }
+              }
+            });
+  }
+
+  private List<String> someEntities(SplittableRandom random) {
+    return random
+        .ints(random.nextInt(1, 3), 0, Cells.ENTITIES)
+        .mapToObj(cells.entities()::get)
+        .toList();
   }
 
   private void readWeakly(String client, Shelf.Slot slot, SplittableRandom random) {
@@ -169,11 +244,7 @@ public final class Transactions implements AutoCloseable {
   }
 
   private void readSome(Attempt attempt, SplittableRandom random) {
-    List<String> ids =
-        random
-            .ints(random.nextInt(1, 3), 0, Cells.ENTITIES)
-            .mapToObj(cells.entities()::get)
-            .toList();
+    List<String> ids = someEntities(random);
     String guest = cells.guests().get(random.nextInt(Cells.GUESTS));
     switch (random.nextInt(8)) {
       case 0 -> attempt.read(tx -> cells.readIncoming(tx, ids.getFirst()));
