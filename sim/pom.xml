@@ -21,6 +21,11 @@
       <artifactId>branchgraph-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-torture</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>

@@ -37,6 +37,7 @@ final class Campaign {
 
   private static final long STORM_MILLIS = 25_000;
   private static final long CALM_MILLIS = 3000;
+  private static final long STUDY_GAP_MILLIS = 10_000;
   private static final int USERS = 6;
   private static final int PASSES_MAX = 4;
   private static final int STEADY_SHARDS_MAX = 16;
@@ -77,6 +78,9 @@ final class Campaign {
       nemeses.add(startMirroring(Sets.intersection(faults, OF_THE_PARTNER), meanGapMillis));
     }
     startUsers();
+    Studies studies = new Studies(cluster, main.id(), history, collects());
+    startStudies(studies, world.chance(0.5));
+    startStudies(studies, false);
     Nemesis nemesis = Nemesis.start(cluster, faults, meanGapMillis);
     nemeses.addFirst(nemesis);
     world.sleep(STORM_MILLIS);
@@ -85,13 +89,13 @@ final class Campaign {
     demandProgress();
     over = true;
     Promise.awaitAll(users);
+    studies.judge();
     history.resolve(unused -> world.chance(0.05));
     readEveryBranch();
     if (collects()) {
       demandCollection();
     }
-    history.judge(
-        main.id(), first, hasFewShards(), this::ranConnected, tx -> troubleAround(tx).isEmpty());
+    history.judge(main.id(), first, hasFewShards(), this::ranConnected);
   }
 
   private void setUp() {
@@ -118,6 +122,17 @@ final class Campaign {
       startUser(List.of(garbage), 200);
       startUser(List.of(user -> user.client().collect(false)), world.pick(List.of(500L, 3000L)));
     }
+  }
+
+  private void startStudies(Studies studies, boolean restoresOnce) {
+    users.add(
+        world.start(
+            () -> {
+              for (boolean restores = restoresOnce; !over; restores = false) {
+                world.sleep(world.random().nextLong(STUDY_GAP_MILLIS));
+                studies.runOne(restores);
+              }
+            }));
   }
 
   /** On more, no strong snapshot is steady. */
@@ -171,7 +186,7 @@ final class Campaign {
   }
 
   private void audit(Recorded tx) {
-    Graph snapshot = tx.read(Query.everything(id -> !Garbage.owns(id)));
+    Graph snapshot = tx.read(History.EVERYTHING);
     workloads.forEach(workload -> workload.check(snapshot));
     tx.commit();
   }

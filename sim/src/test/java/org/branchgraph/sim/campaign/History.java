@@ -15,6 +15,7 @@ import org.branchgraph.sim.campaign.Recorded.Level;
 import org.branchgraph.sim.campaign.Recorded.Reading;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Query;
 
 /**
  * All that clients did, and its judge. The commits of each branch are replayed on the model in the
@@ -24,6 +25,10 @@ import org.branchgraph.sim.model.Graph;
 final class History {
   static final long WEAK_LAG_MILLIS = 5000;
 
+  /** Less what the collector and merges write, whose commits are not recorded here. */
+  static final Query<Graph> EVERYTHING =
+      Query.everything(id -> !Garbage.owns(id) && !Studies.owns(id));
+
   /** A fork of the present is asked for at some time; one of the past needs no freshness. */
   record Fork(SimBranch branch, int parent, long askedMillis, long answeredMillis) {
     long stamp() {
@@ -31,7 +36,10 @@ final class History {
     }
   }
 
-  /** What a mirror showed, as of a stamp of its source, after a sync that began at some time. */
+  /**
+   * What a mirror or a restore showed, as of a stamp of its source, after a copy that began at some
+   * time.
+   */
   record Reflection(int source, long stamp, Graph graph, long syncBeganMillis) {}
 
   final List<Recorded> transactions = new ArrayList<>();
@@ -53,12 +61,7 @@ final class History {
     }
   }
 
-  void judge(
-      int main,
-      Graph first,
-      boolean fewShards,
-      Predicate<Recorded> ranConnected,
-      Predicate<Recorded> ranCalm) {
+  void judge(int main, Graph first, boolean fewShards, Predicate<Recorded> ranConnected) {
     replay(main, 0, first);
     for (Fork fork : forks) {
       requireHolds(fork, fork.parent(), fork.stamp(), acknowledgedBefore(fork.askedMillis()));
@@ -67,13 +70,13 @@ final class History {
     }
     for (Recorded tx : transactions) {
       checkSnapshot(tx);
-      checkFreshness(tx, fewShards, ranConnected.test(tx), ranCalm.test(tx));
+      checkFreshness(tx, fewShards, ranConnected.test(tx));
       checkOrderOfOwnCommits(tx);
     }
     for (Reflection seen : reflections) {
       requireHolds(
-          "a mirror", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
-      assertThat(seen.graph()).as("a mirror").isEqualTo(stateAt(seen.source(), seen.stamp()));
+          "a copy", seen.source(), seen.stamp(), acknowledgedBefore(seen.syncBeganMillis()));
+      assertThat(seen.graph()).as("a copy").isEqualTo(stateAt(seen.source(), seen.stamp()));
     }
   }
 
@@ -130,7 +133,7 @@ final class History {
     }
   }
 
-  private void checkFreshness(Recorded tx, boolean fewShards, boolean connected, boolean calm) {
+  private void checkFreshness(Recorded tx, boolean fewShards, boolean connected) {
     if (tx.snapshot == 0) {
       return;
     }
@@ -139,9 +142,10 @@ final class History {
       requireHolds(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis));
     } else if (tx.level.isStrong()) {
       requireSees(tx, acknowledgedBefore(tx.beganMillis));
-    } else if (tx.level == Level.WEAK && connected) {
+    } else if (tx.level == Level.WEAK && (connected || tx.snapshotAgeMillis <= WEAK_LAG_MILLIS)) {
+      // Only a cut excuses a stale snapshot, and then its age must say so.
       requireHolds(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
-      requireHolds(tx, branch, tx.snapshot, earlierOwn(tx).and(unused -> calm));
+      requireHolds(tx, branch, tx.snapshot, earlierOwn(tx));
     }
   }
 

@@ -6,7 +6,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Mirrors;
-import org.branchgraph.sim.model.Query;
 
 /** Syncs branches to a partner, where readers must see whole snapshots of the source only. */
 record Mirroring(Mirrors mirrors) implements Workload {
@@ -38,7 +37,7 @@ record Mirroring(Mirrors mirrors) implements Workload {
   }
 
   private static void reflect(User user, SimTransaction tx, long syncBeganMillis) {
-    Graph graph = Query.everything(id -> !Garbage.owns(id)).ask().apply(tx);
+    Graph graph = History.EVERYTHING.ask().apply(tx);
     user.history()
         .reflections
         .add(new History.Reflection(user.branch().id(), tx.snapshot(), graph, syncBeganMillis));

@@ -44,6 +44,7 @@ final class Recorded implements Edits {
   long stamp;
 
   long acknowledgedMillis = Long.MAX_VALUE;
+  long snapshotAgeMillis;
   long answeredMillis;
   boolean commitSent;
   boolean inDoubt;
@@ -70,6 +71,7 @@ final class Recorded implements Edits {
     T answer = query.ask().apply(tx);
     readings.add(new Reading(query, answer, edits.size()));
     snapshot = tx.snapshot();
+    snapshotAgeMillis = tx.snapshotAgeMillis();
     answeredMillis = world.millis();
     return answer;
   }
