@@ -236,19 +236,12 @@ public final class Forgeries {
             call -> new StaleCall(call.branch(), call.call(), "")),
         step(
             Promise.MERGES,
-            "a conflict that is hidden",
-            step ->
-                step instanceof Step.Merged m
-                    ? new Step.Merged(m.source(), m.target(), m.prefer(), Set.of(), true)
-                    : step),
+            "a conflict that is hidden or invented",
+            step -> step instanceof Step.Merged merged ? misreported(merged) : step),
         step(
             Promise.MERGES,
-            "a merge that prefers the other side",
-            step ->
-                step instanceof Step.Merged m && !m.conflicts().isEmpty() && m.committed()
-                    ? new Step.Merged(
-                        m.source(), m.target(), other(m.prefer()), m.conflicts(), true)
-                    : step),
+            "a branch that has lost its cells",
+            step -> step instanceof Step.Seen seen ? new Step.Seen(seen.branch(), Map.of()) : step),
         step(
             Promise.RESTORES,
             "a restore that drops the settings",
@@ -382,8 +375,9 @@ public final class Forgeries {
     return !txn.reads().isEmpty();
   }
 
-  private static Step.Side other(Step.Side side) {
-    return side == Step.Side.SOURCE ? Step.Side.TARGET : Step.Side.SOURCE;
+  private static Step misreported(Step.Merged m) {
+    Set<String> conflicts = m.conflicts().isEmpty() ? Set.of("invented") : Set.of();
+    return new Step.Merged(m.source(), m.target(), m.prefer(), conflicts, m.committed());
   }
 
   private static Read valued(Read read, long value) {
