@@ -37,6 +37,9 @@ final class WeakSnapshot implements Snapshot {
   /** The promised 5 s, less the 3 s by which a commit's stamp may be ahead of the clock. */
   private static final long LAG_MAX = 2 * Stamps.SECOND;
 
+  /** The nodes' clocks agree only to within a round trip. */
+  private static final long CLOCK_ERROR_MILLIS = 50;
+
   /** The least age that a stale snapshot reports, so that one comparison tells the client. */
   private static final long STALE_AGE_MILLIS = 5001;
 
@@ -221,7 +224,10 @@ final class WeakSnapshot implements Snapshot {
   private void noteAge(long ahead) {
     // Before a large merge, the stamp is the present however old it is.
     boolean present = !droppedBack && stamp == layers.branch().getReadableUntil();
-    long millis = present ? 0 : Math.ceilDiv(takenAt - stamp + ahead, Stamps.MILLISECOND);
+    long millis =
+        present
+            ? 0
+            : Math.max(0, takenAt - stamp + ahead) / Stamps.MILLISECOND + CLOCK_ERROR_MILLIS;
     ageMillis =
         Math.max(
             ageMillis,

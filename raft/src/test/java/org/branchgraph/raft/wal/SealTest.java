@@ -7,10 +7,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The folder {@code node} is saved as {@code old}, written to, and handled with ordinary tools. */
+@Isolated("a child process briefly holds the sockets that other tests have just closed")
 class SealTest {
   private static final String SAVE = "cp -a node old";
 

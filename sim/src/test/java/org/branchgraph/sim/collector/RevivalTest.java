@@ -10,15 +10,25 @@ import static org.branchgraph.sim.collector.Scene.present;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.collector.fence.Gatekeeper;
+import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
@@ -224,6 +234,41 @@ class RevivalTest {
           assertThat(scene.sweep(scene.main, List.of("a")).getCollected()).isZero();
           holder.link("root", "to", "a");
           holder.commit();
+        });
+  }
+
+  @Test
+  void aSecondSweepNeverOverwritesTheRecordThatAnEntityWasSwept() {
+    Scene.play(
+        60,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "a>b>a");
+          scene.age();
+          scene.world.network().setDelay(0.2, 60);
+          Promise.awaitAll(
+              scene.cluster.nodes().stream()
+                  .map(
+                      node ->
+                          scene.world.start(
+                              () -> scene.sweep(node, scene.main, List.of("a", "b"), () -> {})))
+                  .toList());
+          scene.sweep(scene.main, List.of("a", "b"));
+
+          Gateway gateway = scene.cluster.node(0).gateway();
+          List<Span> records =
+              List.of(Spans.of(Keys.condemned("a")), Spans.of(Keys.condemned("b")));
+          Supplier<List<Page>> read =
+              () -> {
+                Deadline deadline = gateway.lane().deadline(5000);
+                View now =
+                    gateway.views().latest(gateway.views().branch("main", deadline), deadline);
+                return gateway.reader().read(now, records, 0, false, deadline);
+              };
+          assertThat(scene.world.lane().on(gateway.lane(), read).await())
+              .flatMap(Pages::versions)
+              .map(Version::getValue)
+              .containsExactly(Condemned.SWEPT, Condemned.SWEPT);
         });
   }
 

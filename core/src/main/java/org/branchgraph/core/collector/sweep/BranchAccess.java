@@ -1,11 +1,15 @@
 package org.branchgraph.core.collector.sweep;
 
+import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.StagedCommit;
@@ -46,9 +50,31 @@ record BranchAccess(Gateway gateway, Branch branch) {
             });
   }
 
+  /**
+   * Commits what the function makes of a snapshot, again if one of those records changes meanwhile.
+   * Returns the stamp, or the snapshot's if there was nothing to write.
+   */
+  long rewrite(Function<View, List<Version>> change) {
+    Deadline deadline = deadline(0);
+    for (int tries = 0; ; tries++) {
+      View snapshot = latest();
+      List<Version> writes = change.apply(snapshot);
+      try {
+        return writes.isEmpty()
+            ? snapshot.stamp()
+            : commit(snapshot, Lists.transform(writes, each -> Spans.of(each.getKey())), writes);
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.CONFLICT) {
+          throw failure;
+        }
+        deadline.backOff(tries, failure);
+      }
+    }
+  }
+
   /** Fails with {@code CONFLICT} if any of the spans has changed since the snapshot. */
-  void commit(View snapshot, List<Span> spans, List<Version> writes) {
-    gateway
+  long commit(View snapshot, List<Span> spans, List<Version> writes) {
+    return gateway
         .transactions()
         .commitIfUnchanged(
             branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size()));

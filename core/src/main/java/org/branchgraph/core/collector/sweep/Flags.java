@@ -7,17 +7,22 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sets and lifts one branch's flags. They hide nothing, so writing them needs no care: a flag too
- * many costs a reader a pardon, and one too few makes the {@link Deletion} spare the entity.
+ * Sets and lifts one branch's flags. They hide nothing: a flag too many costs a reader a pardon,
+ * and one too few makes the {@link Deletion} spare the entity. But an entity's flag shares its key
+ * with the record that it was swept, which merges rely on. So a flag that comes late, as from a
+ * former coordinator, must not be written.
  */
 final class Flags {
   private static final int PER_COMMIT = 1000;
@@ -44,7 +49,8 @@ final class Flags {
   void flagEntities(List<Candidate> doomed) {
     List<Candidate> unflagged = doomed.stream().filter(each -> each.condemnedAt == 0).toList();
     for (List<Candidate> some : Lists.partition(unflagged, PER_COMMIT)) {
-      long stamp = branch.write(Lists.transform(some, each -> flag(Keys.condemned(each.id))));
+      List<ByteString> headers = Lists.transform(some, each -> Keys.header(each.id));
+      long stamp = rewrite(headers, header -> flag(Keys.condemned(Keys.entity(header.getKey()))));
       some.forEach(each -> each.condemnedAt = stamp);
     }
   }
@@ -78,21 +84,28 @@ final class Flags {
 
   private void lift(List<ByteString> flags) {
     List<ByteString> keys = flags.stream().filter(key -> !standing.contains(hash(key))).toList();
-    if (keys.isEmpty()) {
-      return;
+    for (List<ByteString> some : Lists.partition(keys, PER_COMMIT)) {
+      rewrite(
+          some,
+          flag ->
+              flag.getValue().equals(Condemned.FLAGGED) ? Records.tombstone(flag.getKey()) : null);
     }
-    List<Version> tombstones = new ArrayList<>();
-    branch
-        .reading()
-        .live(
-            branch.latest(),
-            Lists.transform(keys, Spans::of),
-            (version, index) -> {
-              if (version.getValue().equals(Condemned.FLAGGED)) {
-                tombstones.add(Records.tombstone(version.getKey()));
-              }
-            });
-    Lists.partition(tombstones, PER_COMMIT).forEach(branch::write);
+  }
+
+  /** Writes what the function makes of each of the records that exists. */
+  private long rewrite(List<ByteString> keys, Function<Version, @Nullable Version> change) {
+    return branch.rewrite(
+        snapshot -> {
+          List<Version> writes = new ArrayList<>();
+          branch
+              .reading()
+              .live(
+                  snapshot,
+                  Lists.transform(keys, Spans::of),
+                  (record, index) ->
+                      Optional.ofNullable(change.apply(record)).ifPresent(writes::add));
+          return writes;
+        });
   }
 
   /** An entity that was removed took its own flags along. */
