@@ -94,7 +94,9 @@ public final class NodeProcess {
         founders,
         settings.rules(),
         founds ? Credentials.adminToken(settings.credentials()) : "",
-        Runtime.getRuntime().maxMemory() / CACHE_SHARE_OF_HEAP);
+        Runtime.getRuntime().maxMemory() / CACHE_SHARE_OF_HEAP,
+        // The JVM allows as much direct memory as heap, and sockets and files need some too.
+        Runtime.getRuntime().maxMemory() / 2);
   }
 
   private Metrics metrics(DataFolder folder) {

@@ -102,7 +102,16 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     Machinery machinery = Machinery.open(address, certificates, folder, LANES, STORE_BYTES, this);
     var settings =
         new NodeSettings(
-            name, address.forClients(), name, "", List.of(seed), NODES, RULES, token, CACHE_BYTES);
+            name,
+            address.forClients(),
+            name,
+            "",
+            List.of(seed),
+            NODES,
+            RULES,
+            token,
+            CACHE_BYTES,
+            CACHE_BYTES);
     Node node = new Node(machinery.host(), settings);
     var clients =
         new GrpcServer(

@@ -58,6 +58,7 @@ public final class SimCluster {
     String name = spec.name() + index;
     List<String> seeds =
         IntStream.range(0, Math.min(SEEDS_MAX, spec.nodes())).mapToObj(this::peerAddress).toList();
+    long cacheBytes = world.seed() % 2 == 0 ? SMALL_CACHE_BYTES : CACHE_BYTES;
     NodeSettings settings =
         new NodeSettings(
             name,
@@ -68,7 +69,8 @@ public final class SimCluster {
             spec.nodes(),
             spec.rules(),
             ADMIN_TOKEN,
-            world.seed() % 2 == 0 ? SMALL_CACHE_BYTES : CACHE_BYTES);
+            cacheBytes,
+            cacheBytes / 2);
     SimNode node =
         new SimNode(world.newHost(peerAddress(index)), settings, replication, spec.lanes());
     nodes.add(node);

@@ -2,10 +2,12 @@ package org.branchgraph.core.catalog;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.branchgraph.core.graph.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog at one version. Immutable; the lookups by id and position are cheap. */
@@ -51,8 +53,27 @@ public interface CatalogView {
   /** The shard of a position in the layer of a branch. */
   Shard shardAt(long position);
 
+  /** The shard that holds all of a layer, or null if it lies on several. */
+  default @Nullable Shard onlyShardOf(int layer) {
+    Shard first = shardAt(Keys.firstPosition(layer));
+    return first.getTo() >= Keys.firstPosition(layer + 1) ? first : null;
+  }
+
+  /** No more than so many of {@link #shardsOf}, at a cost that does not depend on the rest. */
+  default List<Shard> firstShardsOf(int layer, int most) {
+    long end = Keys.firstPosition(layer + 1);
+    List<Shard> found = new ArrayList<>();
+    for (long at = Keys.firstPosition(layer); at < end && found.size() < most; ) {
+      found.add(shardAt(at));
+      at = found.getLast().getTo();
+    }
+    return found;
+  }
+
   /** The shards that hold any of a layer, in order of position. */
-  List<Shard> shardsOf(int layer);
+  default List<Shard> shardsOf(int layer) {
+    return firstShardsOf(layer, Integer.MAX_VALUE);
+  }
 
   /** The address on which the node with this peer address serves clients. */
   @Nullable String clientAddress(String node);

@@ -3,7 +3,6 @@ package org.branchgraph.core.catalog;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -172,13 +171,6 @@ public final class Draft implements Catalog.Update {
     Shard shard = base.shardAt(position);
     shard(shard.getId());
     return shard;
-  }
-
-  @Override
-  public List<Shard> shardsOf(int layer) {
-    List<Shard> shards = base.shardsOf(layer);
-    shards.forEach(shard -> shard(shard.getId()));
-    return shards;
   }
 
   @Override

@@ -2,12 +2,10 @@ package org.branchgraph.core.catalog;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.MessageLite;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -176,19 +174,6 @@ final class Edition implements CatalogView {
       throw NoBranch.anyMore();
     }
     return shard;
-  }
-
-  @Override
-  public List<Shard> shardsOf(int layer) {
-    long end = Keys.firstPosition(layer + 1);
-    Shard shard = shardAt(Keys.firstPosition(layer));
-    List<Shard> found = new ArrayList<>();
-    found.add(shard);
-    while (shard.getTo() < end) {
-      shard = shardAt(shard.getTo());
-      found.add(shard);
-    }
-    return found;
   }
 
   @Override

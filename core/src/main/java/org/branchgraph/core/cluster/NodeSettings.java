@@ -15,7 +15,8 @@ import java.util.List;
  *     seeds among them, have greeted it; 0 never founds one
  * @param rules count only on the node that founds the cluster
  * @param adminToken likewise: the secret of the first token
- * @param cacheBytes half for inherited records, and half for the present state of the shards led
+ * @param cacheBytes on the heap; the present state of the shards led takes a share of it
+ * @param inheritedBytes off the heap, for what forks inherit; taken only as it is used
  */
 public record NodeSettings(
     String name,
@@ -26,7 +27,8 @@ public record NodeSettings(
     int founders,
     Rules rules,
     String adminToken,
-    long cacheBytes) {
+    long cacheBytes,
+    long inheritedBytes) {
 
   public NodeSettings {
     seeds = List.copyOf(seeds);

@@ -58,7 +58,7 @@ public final class Node {
             new NodeParts(rpc, settings, host.store(), host.replication(), catalog, clock),
             exchange,
             update -> Tokens.addFirst(update, settings.adminToken(), clock.now()));
-    InheritedCache cache = new InheritedCache(settings.cacheBytes() / 2);
+    InheritedCache cache = new InheritedCache(settings.inheritedBytes());
     exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
     Collector.install(gates, host.store());
   }

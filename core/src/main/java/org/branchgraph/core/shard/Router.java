@@ -5,13 +5,16 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one lane's calls to the right replicas, through elections, moves and splits. */
 public final class Router {
-  /** A leader not heard from for this long is looked for again before it is sent anything. */
+  /** For so long, an answer shows that its node is alive, or still leads. */
   private static final long TRUST_NANOS = 500_000_000;
 
   /** A handover is over in a few milliseconds; an election takes a second. */
@@ -41,9 +44,40 @@ public final class Router {
   private static final int SLOW_FIRST_TRY = 3;
   private static final int BYTES_PER_MILLI = 4096;
 
+  /** A call is late after two or three of these. Calls made within one share a timer. */
+  private static final long LATE_TICK_MILLIS = 8;
+
+  /** For so long, a replica that another has overtaken is asked last. */
+  private static final long SLOW_NANOS = 2_000_000_000;
+
+  /** Hedging adds no more than one call to so many, or it would deepen an overload. */
+  private static final int CALLS_PER_HEDGE = 10;
+
+  private static final int HEDGES_SAVED_MAX = 100;
+
+  /** How a call that any replica can serve deals with trouble. */
+  public enum Patience {
+    PATIENT,
+    /** Gives up once all have failed, unless the shard has a leader within reach. */
+    IMPATIENT,
+    /** Patient, and asks a second replica if the first is late. */
+    HEDGED
+  }
+
+  /** What is known of another node, from calls to any of its shards. */
+  private static final class Peer {
+    /** Its last call went unanswered. */
+    boolean silent;
+
+    long aliveUntilNanos = Long.MIN_VALUE;
+    long slowUntilNanos = Long.MIN_VALUE;
+  }
+
   /** What is known of one shard's leader. */
   private static final class Route {
+    /** While the term is zero, only a guess: the member that the catalog prefers. */
     @Nullable String leader;
+
     long term;
     long heardNanos;
 
@@ -61,8 +95,10 @@ public final class Router {
   private final Catalog catalog;
   private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
 
-  /** Nodes whose last call went unanswered. */
-  private final Set<String> silent = new HashSet<>();
+  private final Map<String, Peer> peers = new HashMap<>();
+  private Promise<Done> late = new Promise<>();
+  private long lateAtMillis = Long.MIN_VALUE;
+  private int hedgeCredit = CALLS_PER_HEDGE * HEDGES_SAVED_MAX;
 
   public Router(Rpc rpc, Catalog catalog) {
     this.rpc = rpc;
@@ -112,8 +148,14 @@ public final class Router {
   private <Q extends MessageLite, R extends MessageLite> R leaderCall(
       int shard, Method<Q, R> method, Q request, Deadline deadline, int firstTry) {
     for (int tries = firstTry; ; tries++) {
-      String leader = leaderOf(shard, deadline);
+      // Asking who leads would cost as much as being told that this node does not.
+      String likely = tries == 0 ? route(shard).leader : null;
+      String leader = likely == null || peer(likely).silent ? leaderOf(shard, deadline) : likely;
+      boolean alive = isAlive(leader);
       Promise<R> reply = send(leader, shard, method, request, oneTry(deadline, tries, request));
+      if (!alive && isLate(reply) && !leaderOf(shard, deadline).equals(leader)) {
+        continue;
+      }
       Failure failure = reply.settle();
       if (failure == null || !isWorthRepeating(failure)) {
         return reply.await();
@@ -122,17 +164,19 @@ public final class Router {
     }
   }
 
-  /**
-   * Calls one replica after another, this node's first, until one serves the call.
-   *
-   * @param impatient gives up once all have failed, unless the shard has a leader within reach
-   */
+  /** Calls one replica after another, this node's first, until one serves the call. */
   public <Q extends MessageLite, R extends MessageLite> R replicaCall(
-      int shard, Method<Q, R> method, Q request, Deadline deadline, boolean impatient) {
+      int shard, Method<Q, R> method, Q request, Deadline deadline, Patience patience) {
+    hedgeCredit = Math.min(hedgeCredit + 1, CALLS_PER_HEDGE * HEDGES_SAVED_MAX);
     for (int tries = 0; ; tries++) {
       Failure failure = null;
-      for (String node : candidates(shard)) {
+      for (Iterator<String> nodes = candidates(shard).iterator(); nodes.hasNext(); ) {
+        String node = nodes.next();
         Promise<R> reply = send(node, shard, method, request, oneTry(deadline, tries, request));
+        if (patience == Patience.HEDGED && nodes.hasNext() && isLate(reply) && mayHedge()) {
+          Deadline second = oneTry(deadline, tries, request);
+          reply = race(node, reply, send(nodes.next(), shard, method, request, second));
+        }
         failure = reply.settle();
         if (failure == null || !isWorthRepeating(failure)) {
           return reply.await();
@@ -145,11 +189,60 @@ public final class Router {
       if (leaderless) {
         search(shard, route, lane.deadline(PROBE_MILLIS));
       }
-      if (leaderless && impatient) {
+      if (leaderless && patience == Patience.IMPATIENT) {
         throw unreachable(shard);
       }
       deadline.backOff(tries, leaderless || failure == null ? unreachable(shard) : failure);
     }
+  }
+
+  /** Waits for the reply no longer than a healthy node takes, and says whether it is missing. */
+  private boolean isLate(Promise<?> reply) {
+    if (reply.isDone()) {
+      return false;
+    }
+    long now = lane.nanos() / 1_000_000;
+    long due = (Math.floorDiv(now, LATE_TICK_MILLIS) + 3) * LATE_TICK_MILLIS;
+    if (due != lateAtMillis) {
+      Promise<Done> next = new Promise<>();
+      lane.schedule(due - now, () -> next.complete(Done.DONE));
+      late = next;
+      lateAtMillis = due;
+    }
+    Promise<Done> woken = new Promise<>();
+    reply.onDone(unused -> woken.complete(Done.DONE));
+    woken.follow(late);
+    woken.await();
+    return !reply.isDone();
+  }
+
+  private boolean mayHedge() {
+    boolean may = hedgeCredit >= CALLS_PER_HEDGE;
+    hedgeCredit -= may ? CALLS_PER_HEDGE : 0;
+    return may;
+  }
+
+  /** The earlier answer. If that is a failure, the other. */
+  private <R> Promise<R> race(String firstNode, Promise<R> first, Promise<R> second) {
+    Promise<R> winner = new Promise<>();
+    first.onDone(done -> winner.follow(done.failure() == null ? first : second));
+    second.onDone(
+        done -> {
+          if (done.failure() == null && !first.isDone()) {
+            peer(firstNode).slowUntilNanos = lane.nanos() + SLOW_NANOS;
+          }
+          winner.follow(done.failure() == null ? second : first);
+        });
+    return winner;
+  }
+
+  /**
+   * For a call that cannot be repeated if it goes unanswered: a node that answered a moment ago,
+   * and so will either serve it or say that it does not lead.
+   */
+  public String liveLeaderOf(int shard, Deadline deadline) {
+    String likely = route(shard).leader;
+    return likely != null && isAlive(likely) ? likely : leaderOf(shard, deadline);
   }
 
   /** The node that leads the shard, as it said a moment ago. */
@@ -165,10 +258,10 @@ public final class Router {
     return route.leader;
   }
 
-  /** Who led the shard when last heard from. If that was long ago, asks for the next time. */
+  /** Who probably leads. If that node has not answered lately, asks for the next time. */
   public @Nullable String lastLeaderOf(int shard) {
     Route route = route(shard);
-    if (!isTrusted(route)) {
+    if (route.leader == null || !isAlive(route.leader)) {
       search(shard, route, lane.deadline(0));
     }
     return route.leader;
@@ -188,7 +281,7 @@ public final class Router {
     return reply;
   }
 
-  /** The replicas that are thought to answer: this node's, then the leader, then the others. */
+  /** The replicas that are thought to answer: this node's, the leader, others, slow ones. */
   private List<String> candidates(int shard) {
     List<String> nodes = members(shard);
     String leader = route(shard).leader;
@@ -196,7 +289,9 @@ public final class Router {
       nodes.remove(leader);
       nodes.addFirst(leader);
     }
-    nodes.removeIf(node -> silent.contains(node) && !node.equals(rpc.self()));
+    nodes.removeIf(node -> peer(node).silent && !node.equals(rpc.self()));
+    long now = lane.nanos();
+    nodes.sort(Comparator.comparing(node -> peer(node).slowUntilNanos > now));
     if (nodes.remove(rpc.self())) {
       nodes.addFirst(rpc.self());
     }
@@ -219,11 +314,7 @@ public final class Router {
 
   private void note(String node, Route route, @Nullable Failure failure) {
     Failure.Kind kind = failure == null ? null : failure.kind();
-    if (kind == NO_REPLY) {
-      silent.add(node);
-    } else if (!silent.isEmpty()) {
-      silent.remove(node);
-    }
+    noteAnswer(node, kind != NO_REPLY);
     if (node.equals(route.leader)) {
       if (kind == NO_REPLY || kind == WRONG_REPLICA) {
         route.leader = null;
@@ -231,6 +322,12 @@ public final class Router {
         route.heardNanos = lane.nanos();
       }
     }
+  }
+
+  private void noteAnswer(String node, boolean answered) {
+    Peer peer = peer(node);
+    peer.silent = !answered;
+    peer.aliveUntilNanos = answered ? lane.nanos() + TRUST_NANOS : Long.MIN_VALUE;
   }
 
   /** Keeps asking the members who leads until one does, or nobody wants to know any more. */
@@ -245,14 +342,19 @@ public final class Router {
     route.searchUntilNanos = wantedUntil.nanos();
     lane.start(
         () -> {
+          if (route.leader != null) {
+            isLate(probe(route.leader, shard, route, found));
+          }
           long pause = FIRST_PROBE_PERIOD_MILLIS;
-          do {
+          for (boolean first = true;
+              !found.isDone() && (first || lane.nanos() < route.searchUntilNanos);
+              first = false) {
             Deadline period = lane.deadline(PROBE_PERIOD_MILLIS);
-            List<Promise<ReplicaStatus>> replies = probe(shard, route, found);
+            List<Promise<ReplicaStatus>> replies = probeAll(shard, route, found);
             lane.sleep(pause);
             replies.forEach(reply -> reply.endsBy(period));
             pause = Math.min(PROBE_PERIOD_MILLIS, pause * 3 / 2);
-          } while (!found.isDone() && lane.nanos() < route.searchUntilNanos);
+          }
           endSearch(route, found);
         });
     return found;
@@ -265,30 +367,30 @@ public final class Router {
     found.complete(Done.DONE);
   }
 
-  private List<Promise<ReplicaStatus>> probe(int shard, Route route, Promise<Done> found) {
+  private List<Promise<ReplicaStatus>> probeAll(int shard, Route route, Promise<Done> found) {
     List<String> nodes = members(shard);
     if (route.rumour != null && !nodes.contains(route.rumour)) {
       nodes.add(route.rumour);
     }
+    return nodes.stream().map(node -> probe(node, shard, route, found)).toList();
+  }
+
+  private Promise<ReplicaStatus> probe(String node, int shard, Route route, Promise<Done> found) {
     StatusRequest request = StatusRequest.getDefaultInstance();
-    List<Promise<ReplicaStatus>> replies = new ArrayList<>();
-    for (String node : nodes) {
-      Promise<ReplicaStatus> reply =
-          rpc.call(node, shard, ShardCalls.STATUS, request, lane.deadline(PROBE_MILLIS));
-      reply.onDone(
-          done -> {
-            if (done.failure() == null && heard(node, route, done.await())) {
-              endSearch(route, route.found == null ? found : route.found);
-            }
-          });
-      replies.add(reply);
-    }
-    return replies;
+    Promise<ReplicaStatus> reply =
+        rpc.call(node, shard, ShardCalls.STATUS, request, lane.deadline(PROBE_MILLIS));
+    reply.onDone(
+        done -> {
+          if (done.failure() == null && heard(node, route, done.await())) {
+            endSearch(route, route.found == null ? found : route.found);
+          }
+        });
+    return reply;
   }
 
   /** Whether the status comes from a leader no older than the one already trusted. */
   private boolean heard(String node, Route route, ReplicaStatus status) {
-    silent.remove(node);
+    noteAnswer(node, true);
     if (!status.getLeader().isEmpty()) {
       route.rumour = status.getLeader();
     }
@@ -303,11 +405,25 @@ public final class Router {
   }
 
   private boolean isTrusted(Route route) {
-    return route.leader != null && lane.nanos() - route.heardNanos < TRUST_NANOS;
+    return route.leader != null && route.term != 0 && lane.nanos() - route.heardNanos < TRUST_NANOS;
+  }
+
+  private boolean isAlive(String node) {
+    return lane.nanos() < peer(node).aliveUntilNanos;
+  }
+
+  private Peer peer(String node) {
+    return peers.computeIfAbsent(node, unused -> new Peer());
   }
 
   private Route route(int shard) {
-    return routes.computeIfAbsent(shard, unused -> new Route());
+    Route route = routes.get(shard);
+    if (route == null) {
+      route = new Route();
+      route.leader = Iterables.getFirst(members(shard), null);
+      routes.put(shard, route);
+    }
+    return route;
   }
 
   private static boolean isWorthRepeating(Failure failure) {

@@ -2,7 +2,6 @@ package org.branchgraph.core.transaction;
 
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ReadRequest;
@@ -21,11 +20,11 @@ record BranchReader(Gateway gateway, Branch branch) {
     return gateway.reader().inherited(view.inherited(), spans, limit, content, deadline);
   }
 
-  List<Shard> shards() {
-    return gateway.catalog().view().shardsOf(branch.getId());
+  boolean hasShardsAtMost(int most) {
+    return gateway.catalog().view().firstShardsOf(branch.getId(), most + 1).size() <= most;
   }
 
   boolean isWide() {
-    return shards().size() > 1;
+    return gateway.catalog().view().onlyShardOf(branch.getId()) == null;
   }
 }

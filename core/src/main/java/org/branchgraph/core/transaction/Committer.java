@@ -74,7 +74,7 @@ final class Committer {
     if (shards.size() > 1) {
       shards.forEach(router::lastLeaderOf);
     }
-    shards.forEach(shard -> leaders.add(router.leaderOf(shard, deadline)));
+    shards.forEach(shard -> leaders.add(router.liveLeaderOf(shard, deadline)));
     if (deadline.passed()) {
       throw UNAVAILABLE.because("the commit could not be sent in time; try again");
     }

@@ -58,8 +58,7 @@ final class Fallbacks {
         span -> needed.add(catalog.view().shardAt(Keys.position(layer, span.getFrom())).getId()));
     List<Promise<Offer>> required = needed.stream().map(this::poll).toList();
     List<Promise<Offer>> sampled =
-        catalog.view().shardsOf(layer).stream()
-            .limit(SHARDS_SAMPLED)
+        catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
             .map(Shard::getId)
             .map(this::poll)
             .toList();

@@ -19,8 +19,8 @@ final class Participants {
 
   static Map<Integer, CommitRequest> split(CatalogView map, CommitRequest whole) {
     int layer = whole.getLayer();
-    Shard only = map.shardAt(Keys.firstPosition(layer));
-    if (only.getTo() >= Keys.firstPosition(layer + 1)) {
+    Shard only = map.onlyShardOf(layer);
+    if (only != null) {
       return Map.of(only.getId(), whole);
     }
     CommitRequest shell = whole.toBuilder().clearChecks().clearReads().clearWrites().build();

@@ -169,9 +169,11 @@ public final class Session {
   /** A branch on one shard is served fastest by the lane that leads it. */
   private void recommend(int branch, Reply.Builder reply) {
     CatalogView map = gateway.catalog().view();
-    Shard shard = map.shardAt(Keys.firstPosition(branch));
-    boolean whole = shard.getTo() >= Keys.firstPosition(branch + 1);
-    String leader = whole ? gateway.router().lastLeaderOf(shard.getId()) : null;
+    Shard shard = map.onlyShardOf(branch);
+    if (shard == null) {
+      return;
+    }
+    String leader = gateway.router().lastLeaderOf(shard.getId());
     if (gateway.rpc().self().equals(leader)) {
       reply.setBetterLane(gateway.rpc().otherLaneFor(shard.getId()));
     } else if (leader != null) {

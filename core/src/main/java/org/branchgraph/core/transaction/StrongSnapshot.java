@@ -70,7 +70,7 @@ final class StrongSnapshot implements Snapshot {
 
   /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
   StrongSnapshot steady(boolean wanted) {
-    steady = wanted && layers.shards().size() <= STEADY_SHARDS_MAX;
+    steady = wanted && layers.hasShardsAtMost(STEADY_SHARDS_MAX);
     return this;
   }
 

@@ -43,7 +43,7 @@ final class Barriers {
   }
 
   long pass(Branch branch, Deadline deadline) {
-    if (catalog.view().shardsOf(branch.getId()).size() == 1) {
+    if (catalog.view().onlyShardOf(branch.getId()) != null) {
       return close(List.of(branch), 0, deadline);
     }
     shared.keySet().removeIf(layer -> catalog.view().branch(layer) == null);

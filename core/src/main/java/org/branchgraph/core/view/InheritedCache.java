@@ -1,12 +1,12 @@
 package org.branchgraph.core.view;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Slice;
@@ -14,150 +14,157 @@ import org.branchgraph.core.graph.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What forks inherit of single entities, which never changes. A page is kept with the stamps
- * between which it is known to hold, so that forks made at different stamps share it. One for each
- * node, and thread-safe.
+ * Pages of what forks inherit, which never changes. A page is kept with the stamps between which it
+ * is known to hold, so that forks made at different stamps share it. One for each node, and
+ * thread-safe.
  *
- * <p>Every read and commit on a fork looks here, so a page has only a few slots to be in, and a hit
- * takes no lock and writes nothing shared. A general cache cost twice the misses in memory.
+ * <p>The pages lie in a ring off the heap, where they cost the garbage collector nothing. One that
+ * is used shortly before it would be overwritten is appended again.
  */
 public final class InheritedCache {
   /** The filters are evicted at random, which no simulated run may come to. */
   private static final int FILTER_BYTES_MIN = 4 << 20;
 
-  private static final int WAYS = 4;
-  private static final int BYTES_PER_SLOT = 400;
-  private static final int ENTRY_OVERHEAD_BYTES = 80;
+  private static final int FILTERS_SHARE = 24;
 
-  /** Its bytes are the span's two ends, the key to resume at, and the records. */
-  private static final class Entry {
-    final int hash;
-    final int layer;
-    final long from;
-    final long until;
-    final int count;
-    final int spanTo;
-    final int resume;
-    final int records;
-    final byte[] bytes;
+  /** A page's slot is one of so many, which share a cache line. */
+  private static final int WAYS = 8;
 
-    /** Since it was last considered for eviction. Races only cost a page its place. */
-    boolean used;
+  private static final int BYTES_PER_SLOT = 512;
 
-    Entry(Layer layer, Span span, Page page, long from, long until) {
-      this.layer = layer.id();
-      this.from = from;
-      this.until = until;
-      hash = hash(layer, span);
-      count = page.getCount();
-      spanTo = span.getFrom().size();
-      resume = spanTo + span.getTo().size();
-      records = resume + page.getResume().size();
-      ByteBuffer all = ByteBuffer.allocate(records + page.getRecords().size());
-      span.getFrom().copyTo(all);
-      span.getTo().copyTo(all);
-      page.getResume().copyTo(all);
-      page.getRecords().copyTo(all);
-      bytes = all.array();
-    }
+  /** A slot is a position in the ring, followed by this many bits of the page's hash. */
+  private static final int TAG_BITS = 10;
 
-    boolean isOf(int wantedHash, Layer wanted, Span span) {
-      return hash == wantedHash
-          && layer == wanted.id()
-          && Slice.of(span.getFrom()).matches(bytes, 0, spanTo)
-          && Slice.of(span.getTo()).matches(bytes, spanTo, resume);
-    }
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
-    Page page() {
-      ByteString next = UnsafeByteOperations.unsafeWrap(bytes, resume, records - resume);
-      return Pages.of(bytes, records, bytes.length, count, next);
-    }
+  /** A part is worth an entry of its own if each use would copy so much more without. */
+  private static final int SURPLUS_BYTES_MAX = 1024;
 
-    boolean takeSecondChance() {
-      boolean spared = used;
-      used = false;
-      return spared;
-    }
-  }
+  // An entry starts with these fields. Then come the span's ends, the key to resume at, and the
+  // records; the last three fields say where all but the first of those start.
+  private static final int FROM = 0;
+  private static final int UNTIL = 8;
+  private static final int LAYER = 16;
+  private static final int COUNT = 20;
+  private static final int SPAN_TO = 24;
+  private static final int RESUME = 28;
+  private static final int RECORDS = 32;
+  private static final int HEADER_BYTES = 36;
 
   final LayerFilters filters;
-  private final AtomicReferenceArray<@Nullable Entry> slots;
-  private final AtomicLong freeBytes;
-  private final AtomicInteger hand = new AtomicInteger();
-  private final long entryBytesMax;
+  final ReadAhead readAhead;
+
+  private final ByteRing ring;
+
+  /** Made on first use, since most nodes of a large cluster serve no forks. */
+  private final Supplier<AtomicLongArray> slots;
 
   public InheritedCache(long bytes) {
-    filters = new LayerFilters(Math.max(FILTER_BYTES_MIN, bytes / 8));
-    freeBytes = new AtomicLong(bytes - bytes / 8);
-    entryBytesMax = bytes / 16;
-    int wanted = Math.clamp(bytes / BYTES_PER_SLOT, WAYS, 1 << 28);
-    slots = new AtomicReferenceArray<>(HashCommon.nextPowerOfTwo(wanted));
+    filters = new LayerFilters(Math.max(FILTER_BYTES_MIN, bytes / FILTERS_SHARE));
+    ring = new ByteRing(bytes);
+    readAhead = new ReadAhead(this, ring.capacity());
+    int count = HashCommon.nextPowerOfTwo(Math.clamp(bytes / BYTES_PER_SLOT, WAYS, 1 << 28));
+    slots = Suppliers.memoize(() -> new AtomicLongArray(count));
   }
 
   /** The span as seen from the layer, with all that lies below it. */
   @Nullable Page get(Layer layer, Span span) {
-    int hash = hash(layer, span);
-    for (int way = 0; way < WAYS; way++) {
-      Entry entry = slots.get(slot(hash, way));
-      if (entry != null
-          && entry.from <= layer.stamp()
-          && layer.stamp() <= entry.until
-          && entry.isOf(hash, layer, span)) {
-        if (!entry.used) {
-          entry.used = true;
+    ByteBuffer entry = find(layer, span);
+    return entry == null ? null : page(entry);
+  }
+
+  /** As {@link #get}, from the page of a span that contains this one. */
+  @Nullable Page getWithin(Layer layer, Span outer, Span span) {
+    ByteBuffer entry = find(layer, outer);
+    if (entry == null) {
+      return null;
+    }
+    Page part = Pages.within(page(entry), span);
+    if (entry.capacity() - part.getRecords().size() > SURPLUS_BYTES_MAX) {
+      put(layer, span, part, entry.getLong(FROM), entry.getLong(UNTIL));
+    }
+    return part;
+  }
+
+  void put(Layer layer, Span span, Page page, long from, long until) {
+    int spanTo = HEADER_BYTES + span.getFrom().size();
+    int resume = spanTo + span.getTo().size();
+    int records = resume + page.getResume().size();
+    if (!ring.takes((long) records + page.getRecords().size())) {
+      return;
+    }
+    ByteBuffer entry = ByteBuffer.allocate(records + page.getRecords().size());
+    entry.putLong(from).putLong(until).putInt(layer.id()).putInt(page.getCount());
+    entry.putInt(spanTo).putInt(resume).putInt(records);
+    span.getFrom().copyTo(entry);
+    span.getTo().copyTo(entry);
+    page.getResume().copyTo(entry);
+    page.getRecords().copyTo(entry);
+
+    AtomicLongArray table = slots.get();
+    long hash = hash(layer, span);
+    int first = firstSlot(table, hash);
+    int oldest = first;
+    for (int slot = first + 1; slot < first + WAYS; slot++) {
+      oldest = table.get(slot) < table.get(oldest) ? slot : oldest;
+    }
+    append(entry.array(), oldest, hash);
+  }
+
+  private void append(byte[] entry, int slot, long hash) {
+    slots.get().set(slot, ring.append(entry) << TAG_BITS | (hash & TAG_MASK));
+  }
+
+  private @Nullable ByteBuffer find(Layer layer, Span span) {
+    AtomicLongArray table = slots.get();
+    long hash = hash(layer, span);
+    int first = firstSlot(table, hash);
+    for (int slot = first; slot < first + WAYS; slot++) {
+      long value = table.get(slot);
+      long position = value >>> TAG_BITS;
+      if (position != 0 && ((value ^ hash) & TAG_MASK) == 0 && holds(position, layer)) {
+        byte[] entry = ring.read(position, Integer.MAX_VALUE);
+        if (entry != null && isOf(entry, span)) {
+          if (ring.isOld(position)) {
+            append(entry, slot, hash);
+          }
+          return ByteBuffer.wrap(entry);
         }
-        return entry.page();
       }
     }
     return null;
   }
 
-  void put(Layer layer, Span span, Page page, long from, long until) {
-    if (page.getRecords().size() > entryBytesMax) {
-      return;
+  private boolean holds(long position, Layer layer) {
+    byte[] start = ring.read(position, HEADER_BYTES);
+    if (start == null) {
+      return false;
     }
-    Entry entry = new Entry(layer, span, page, from, until);
-    replace(placeFor(entry, layer, span), entry);
-    while (freeBytes.get() < 0) {
-      int slot = hand.getAndIncrement() & (slots.length() - 1);
-      Entry passed = slots.get(slot);
-      if (passed != null && !passed.takeSecondChance()) {
-        replace(slot, null);
-      }
-    }
+    ByteBuffer header = ByteBuffer.wrap(start);
+    return header.getInt(LAYER) == layer.id()
+        && header.getLong(FROM) <= layer.stamp()
+        && layer.stamp() <= header.getLong(UNTIL);
   }
 
-  /** The slot of the same page with a shorter life, or else an empty one, or else an unused one. */
-  private int placeFor(Entry entry, Layer layer, Span span) {
-    int empty = -1;
-    for (int way = 0; way < WAYS; way++) {
-      Entry known = slots.get(slot(entry.hash, way));
-      if (known == null) {
-        empty = empty < 0 ? way : empty;
-      } else if (known.from == entry.from && known.isOf(entry.hash, layer, span)) {
-        return slot(entry.hash, way);
-      }
-    }
-    for (int way = 0; way < WAYS && empty < 0; way++) {
-      Entry known = slots.get(slot(entry.hash, way));
-      empty = known == null || !known.takeSecondChance() ? way : -1;
-    }
-    return slot(entry.hash, empty < 0 ? WAYS - 1 : empty);
+  private static boolean isOf(byte[] entry, Span span) {
+    ByteBuffer header = ByteBuffer.wrap(entry);
+    return Slice.of(span.getFrom()).matches(entry, HEADER_BYTES, header.getInt(SPAN_TO))
+        && Slice.of(span.getTo()).matches(entry, header.getInt(SPAN_TO), header.getInt(RESUME));
   }
 
-  private void replace(int slot, @Nullable Entry entry) {
-    freeBytes.addAndGet(weight(slots.getAndSet(slot, entry)) - weight(entry));
+  private static Page page(ByteBuffer entry) {
+    int resume = entry.getInt(RESUME);
+    int records = entry.getInt(RECORDS);
+    ByteString next = UnsafeByteOperations.unsafeWrap(entry.array(), resume, records - resume);
+    return Pages.of(entry.array(), records, entry.capacity(), entry.getInt(COUNT), next);
   }
 
-  private static long weight(@Nullable Entry entry) {
-    return entry == null ? 0 : ENTRY_OVERHEAD_BYTES + entry.bytes.length;
+  private static int firstSlot(AtomicLongArray table, long hash) {
+    return (int) (hash >>> TAG_BITS) & (table.length() - WAYS);
   }
 
-  private int slot(int hash, int way) {
-    return (hash * WAYS + way) & (slots.length() - 1);
-  }
-
-  private static int hash(Layer layer, Span span) {
-    return HashCommon.mix(span.getFrom().hashCode() * 31 + layer.id());
+  private static long hash(Layer layer, Span span) {
+    long ends = (long) span.getFrom().hashCode() << Integer.SIZE ^ span.getTo().hashCode();
+    return HashCommon.murmurHash3(HashCommon.mix(ends) + layer.id());
   }
 }

@@ -21,8 +21,10 @@ public final class InheritedRead {
 
   /** Where the layers' records come from. */
   interface Source {
-    /** False only if the layer has no record in the span. */
-    boolean mayHave(Layer layer, Span span);
+    LayerFilters.Filter filter(Layer layer);
+
+    /** Says that single entities were not in the cache, and are being read from the last layer. */
+    void missed(Layer layer);
 
     Promise<ReadReply> ask(Layer layer, List<Span> spans, int limit);
   }
@@ -50,43 +52,51 @@ public final class InheritedRead {
     this.cache = cache;
     spans = new Span[wanted.size()];
     pages = new Page[wanted.size()];
-    boolean widens = cache != null && spans.length <= WIDENED_SPANS_MAX;
     List<Integer> missing = new ArrayList<>(0);
     for (int i = 0; i < spans.length; i++) {
       spans[i] = wanted.get(i);
       pages[i] = Pages.EMPTY;
-      if (!layers.isEmpty() && !Spans.isCollectors(spans[i])) {
-        spans[i] = widens ? Spans.widenedToOwned(spans[i]) : spans[i];
-        if (!takeFromCache(0, i)) {
-          missing.add(i);
-        }
+      if (!layers.isEmpty() && !Spans.isCollectors(spans[i]) && !takeFromCache(0, i)) {
+        missing.add(i);
       }
     }
-    for (int depth = 0; depth < layers.size() && !missing.isEmpty(); depth++) {
-      ask(depth, missing, limit, source);
+    int last = layers.size() - 1;
+    for (int depth = 0; depth < last && !missing.isEmpty(); depth++) {
+      askIfAny(depth, missing, limit, source);
+    }
+    if (last > 0) {
+      missing.removeIf(index -> takeFromCache(last, index));
+    }
+    if (!missing.isEmpty() && !layers.get(last).isUnborn()) {
+      ask(last, missing, limit, source);
+      if (cache != null && Spans.isWithinEntity(spans[missing.getFirst()])) {
+        source.missed(layers.get(last));
+      }
     }
   }
 
-  private void ask(int depth, List<Integer> missing, int limit, Source source) {
+  /** Asks for those of the spans that the layer may have records in. */
+  private void askIfAny(int depth, List<Integer> missing, int limit, Source source) {
     Layer layer = layers.get(depth);
-    boolean farthest = depth == layers.size() - 1;
-    if (farthest && depth > 0) {
-      missing.removeIf(index -> takeFromCache(depth, index));
-    }
-    List<Integer> indexes = new ArrayList<>(0);
-    List<Span> some = new ArrayList<>(0);
-    boolean widened = false;
-    for (int index : layer.isUnborn() ? List.<Integer>of() : missing) {
-      if (farthest || source.mayHave(layer, spans[index])) {
-        indexes.add(index);
-        some.add(spans[index]);
-        widened |= isWidened(index);
+    LayerFilters.Filter filter = layer.isUnborn() ? null : source.filter(layer);
+    if (filter != null && !filter.isEmpty()) {
+      List<Integer> indexes = new ArrayList<>(missing);
+      indexes.removeIf(index -> !filter.mayHave(spans[index]));
+      if (!indexes.isEmpty()) {
+        ask(depth, indexes, limit, source);
       }
     }
-    if (!some.isEmpty()) {
-      asked.add(
-          new Asked(depth, indexes, source.ask(layer, some, widened ? WIDENED_LIMIT : limit)));
+  }
+
+  private void ask(int depth, List<Integer> indexes, int limit, Source source) {
+    List<Span> some = new ArrayList<>(indexes.size());
+    boolean widened = false;
+    for (int index : indexes) {
+      some.add(spans[index]);
+      widened |= isWidened(index);
     }
+    Promise<ReadReply> reply = source.ask(layers.get(depth), some, widened ? WIDENED_LIMIT : limit);
+    asked.add(new Asked(depth, indexes, reply));
   }
 
   /** Waits for the layers, and returns one page of live records for each span. */
@@ -125,9 +135,24 @@ public final class InheritedRead {
     return spans[index] != wanted.get(index);
   }
 
+  /** The first miss widens the span, and all layers are then asked for the wider one. */
   private boolean takeFromCache(int depth, int index) {
-    Page page = cache == null ? null : cache.get(layers.get(depth), spans[index]);
+    if (cache == null) {
+      return false;
+    }
+    Layer layer = layers.get(depth);
+    Span span = spans[index];
+    Page page = cache.get(layer, span);
+    if (page == null && depth == 0 && spans.length <= WIDENED_SPANS_MAX) {
+      spans[index] = Spans.widenedToOwned(span);
+      page = isWidened(index) ? cache.getWithin(layer, spans[index], span) : null;
+    }
+    if (page == null && depth == layers.size() - 1 && Spans.isWithinEntity(span)) {
+      Span bucket = cache.readAhead.bucketOf(layer, span);
+      page = bucket == null ? null : cache.getWithin(layer, bucket, span);
+    }
     if (page != null) {
+      spans[index] = span;
       pages[index] = page;
     }
     return page != null;

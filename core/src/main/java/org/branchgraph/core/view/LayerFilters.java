@@ -22,9 +22,14 @@ final class LayerFilters {
 
   /** The hashes that a layer has, sorted, as far as it was read. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Filter(long[] hashes, long knownBelow) {
+  record Filter(long[] hashes, long knownBelow) {
     static final Filter NONE = new Filter(new long[0], 0);
 
+    boolean isEmpty() {
+      return hashes.length == 0 && knownBelow == Spans.HASHES;
+    }
+
+    /** False only if the layer has no record in the span. */
     boolean mayHave(Span span) {
       int found = Arrays.binarySearch(hashes, Keys.hash(span.getFrom()));
       int next = found < 0 ? -found - 1 : found;
@@ -45,11 +50,11 @@ final class LayerFilters {
             .build();
   }
 
-  /** False only if the layer has no record in the span. The first call starts reading the layer. */
-  boolean mayHave(Layer layer, Span span, Lane lane, Function<Span, Page> reader) {
+  /** The first call starts reading the layer. */
+  Filter of(Layer layer, Lane lane, Function<Span, Page> reader) {
     Filter filter = filters.getIfPresent(layer);
     if (filter != null) {
-      return filter.mayHave(span);
+      return filter;
     }
     filters.put(layer, Filter.NONE);
     lane.start(() -> filters.put(layer, read(reader)))
@@ -59,7 +64,7 @@ final class LayerFilters {
                 filters.invalidate(layer);
               }
             });
-    return true;
+    return Filter.NONE;
   }
 
   private static Filter read(Function<Span, Page> reader) {

@@ -28,8 +28,8 @@ final class LayerReader {
    * If shards were left to pick their stamps, the reply has the highest, and holds only if it is
    * valid until then.
    */
-  ReadReply read(ReadRequest request, Deadline deadline, boolean impatient) {
-    return router.routed(deadline, map -> read(map, dated(request, map), deadline, impatient));
+  ReadReply read(ReadRequest request, Deadline deadline, Router.Patience patience) {
+    return router.routed(deadline, map -> read(map, dated(request, map), deadline, patience));
   }
 
   private static ReadRequest dated(ReadRequest request, CatalogView map) {
@@ -39,23 +39,23 @@ final class LayerReader {
   }
 
   private ReadReply read(
-      CatalogView map, ReadRequest request, Deadline deadline, boolean impatient) {
+      CatalogView map, ReadRequest request, Deadline deadline, Router.Patience patience) {
     if (request.getSpansCount() == 1) {
-      return ask(shardOf(map, request, 0), request, deadline, impatient);
+      return ask(shardOf(map, request, 0), request, deadline, patience);
     }
     Map<Integer, List<Integer>> indexesByShard = new LinkedHashMap<>();
     for (int i = 0; i < request.getSpansCount(); i++) {
       indexesByShard.computeIfAbsent(shardOf(map, request, i), unused -> new ArrayList<>()).add(i);
     }
     if (indexesByShard.size() == 1) {
-      return ask(shardOf(map, request, 0), request, deadline, impatient);
+      return ask(shardOf(map, request, 0), request, deadline, patience);
     }
     List<Promise<ReadReply>> replies = new ArrayList<>();
     indexesByShard.forEach(
         (shard, indexes) -> {
           ReadRequest.Builder part = request.toBuilder().clearSpans();
           indexes.forEach(index -> part.addSpans(request.getSpans(index)));
-          replies.add(router.lane().spawn(() -> ask(shard, part.build(), deadline, impatient)));
+          replies.add(router.lane().spawn(() -> ask(shard, part.build(), deadline, patience)));
         });
     return combine(request, List.copyOf(indexesByShard.values()), Promise.awaitAll(replies));
   }
@@ -64,10 +64,11 @@ final class LayerReader {
     return map.shardAt(Keys.position(request.getLayer(), request.getSpans(span).getFrom())).getId();
   }
 
-  private ReadReply ask(int shard, ReadRequest request, Deadline deadline, boolean impatient) {
+  private ReadReply ask(
+      int shard, ReadRequest request, Deadline deadline, Router.Patience patience) {
     return request.getFreshness() == Freshness.LATEST
         ? router.leaderCall(shard, ShardCalls.READ, request, deadline)
-        : router.replicaCall(shard, ShardCalls.READ, request, deadline, impatient);
+        : router.replicaCall(shard, ShardCalls.READ, request, deadline, patience);
   }
 
   private static ReadReply combine(

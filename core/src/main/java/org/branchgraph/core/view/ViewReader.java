@@ -1,5 +1,9 @@
 package org.branchgraph.core.view;
 
+import static org.branchgraph.core.shard.Router.Patience.HEDGED;
+import static org.branchgraph.core.shard.Router.Patience.IMPATIENT;
+import static org.branchgraph.core.shard.Router.Patience.PATIENT;
+
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.core.graph.Page;
@@ -20,6 +24,9 @@ import org.branchgraph.core.shard.Router;
  */
 public final class ViewReader {
   private static final long PAGE_MILLIS = 30_000;
+
+  /** A larger read may be late because it is large, and is dear to make twice. */
+  private static final int HEDGED_SPANS_MAX = 16;
 
   private final Lane lane;
   private final LayerReader layers;
@@ -54,12 +61,12 @@ public final class ViewReader {
 
   /** One layer as it is stored, tombstones included. */
   public ReadReply readLayer(ReadRequest request, Deadline deadline) {
-    return layers.read(request, deadline, false);
+    return layers.read(request, deadline, PATIENT);
   }
 
   /** As {@link #readLayer}, but does not wait for a shard to find a leader. */
   public ReadReply readLayerIfReachable(ReadRequest request, Deadline deadline) {
-    return layers.read(request, deadline, true);
+    return layers.read(request, deadline, IMPATIENT);
   }
 
   /** Starts reading a view's inherited layers. */
@@ -68,21 +75,29 @@ public final class ViewReader {
     InheritedRead.Source source =
         new InheritedRead.Source() {
           @Override
-          public boolean mayHave(Layer layer, Span span) {
-            return cache.filters.mayHave(layer, span, lane, part -> firstPage(layer, part));
+          public LayerFilters.Filter filter(Layer layer) {
+            return cache.filters.of(layer, lane, span -> firstPage(layer, span, 0).getPages(0));
+          }
+
+          @Override
+          public void missed(Layer layer) {
+            cache.readAhead.missed(
+                layer, lane, span -> firstPage(layer, span, ReadAhead.PAGE_RECORDS));
           }
 
           @Override
           public Promise<ReadReply> ask(Layer layer, List<Span> missing, int most) {
-            return lane.spawn(
-                () -> readLayer(layer.request(missing, most, content).build(), deadline));
+            ReadRequest request = layer.request(missing, most, content).build();
+            boolean small =
+                missing.size() <= HEDGED_SPANS_MAX && Spans.isWithinEntity(missing.getFirst());
+            return lane.spawn(() -> layers.read(request, deadline, small ? HEDGED : PATIENT));
           }
         };
     return new InheritedRead(below, spans, limit, content ? null : cache, source);
   }
 
-  private Page firstPage(Layer layer, Span span) {
-    ReadRequest request = layer.request(List.of(span), 0, false).build();
-    return readLayer(request, lane.deadline(PAGE_MILLIS)).getPages(0);
+  private ReadReply firstPage(Layer layer, Span span, int limit) {
+    ReadRequest request = layer.request(List.of(span), limit, false).build();
+    return readLayer(request, lane.deadline(PAGE_MILLIS));
   }
 }

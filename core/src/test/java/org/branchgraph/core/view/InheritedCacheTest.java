@@ -3,6 +3,7 @@ package org.branchgraph.core.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.core.graph.Keys;
@@ -45,6 +46,36 @@ class InheritedCacheTest {
     long kept =
         IntStream.range(0, 20_000).filter(i -> cache.get(layer, span("e" + i)) != null).count();
     assertThat(kept * 1000).isBetween(BYTES / 2L, (long) BYTES);
+  }
+
+  @Test
+  void aPartOfAPageHoldsBetweenTheSameStamps() {
+    Page both = Pages.overlay(page("a", 10), page("b", 5000));
+    cache.put(layer(1, 15), Spans.all(), both, 10, 20);
+
+    assertThat(cache.getWithin(layer(1, 21), Spans.all(), span("a"))).isNull();
+    assertThat(cache.getWithin(layer(1, 15), Spans.all(), span("a"))).isEqualTo(page("a", 10));
+    assertThat(cache.get(layer(1, 20), span("a"))).isEqualTo(page("a", 10));
+    assertThat(cache.get(layer(1, 9), span("a"))).isNull();
+  }
+
+  @Test
+  void aPageThatIsOverwrittenWhileItIsReadIsAMiss() {
+    InheritedCache small = new InheritedCache(16 << 10);
+    Layer layer = layer(1, 1);
+    List<Page> pages = IntStream.range(0, 60).mapToObj(i -> page("e" + i, 15 * i)).toList();
+    IntStream.range(0, 300_000)
+        .parallel()
+        .forEach(
+            step -> {
+              int i = Math.floorMod(HashCommon.mix(step), pages.size());
+              Page found = small.get(layer, span("e" + i));
+              if (found == null) {
+                small.put(layer, span("e" + i), pages.get(i), 0, 1);
+              } else {
+                assertThat(found).isEqualTo(pages.get(i));
+              }
+            });
   }
 
   private static Layer layer(int id, long stamp) {
