@@ -1,7 +1,6 @@
 package org.branchgraph.raft;
 
 import com.google.common.base.Throwables;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reports the first thing that the node cannot go on from. From then on its members are silent. */
@@ -46,16 +45,15 @@ final class Alarm {
     }
   }
 
-  /** The task, with whatever it throws reported. Executors and the library would swallow it. */
+  /** The task, with whatever it throws reported. It does nothing once the members are silent. */
   Runnable guard(Runnable task) {
     return () -> {
       try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        // A member that is stopped cancels the work that waits for it.
-        if (!(Throwables.getRootCause(e) instanceof CancellationException)) {
-          failed(e);
+        if (!silenced()) {
+          task.run();
         }
+      } catch (RuntimeException | Error e) {
+        failed(e);
       }
     };
   }

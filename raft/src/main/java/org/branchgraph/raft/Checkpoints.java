@@ -1,24 +1,24 @@
 package org.branchgraph.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOError;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.raft.wal.Wal;
 
 /**
- * Keeps the shared log short. A round marks a snapshot in every group, flushes the store once for
- * all of them, and releases the segments that no group needs. The library keeps the entries since a
- * group's previous mark, so the log holds between one and two rounds.
+ * Keeps the shared log short. A round picks a place in every group's log, flushes the store once
+ * for all of them, and releases the segments that no group needs. A group keeps the entries since
+ * the previous round's place, for members that are a moment behind, so the log holds one or two
+ * rounds.
  */
 final class Checkpoints {
   /**
@@ -53,87 +53,77 @@ final class Checkpoints {
     }
   }
 
-  /** A mark frees only what lies before the previous one, and may miss a round. */
+  /** A round frees only what lies before the previous one, and a group may miss one. */
   private static final int GRACE_ROUNDS = 3;
 
   private final Host host;
   private final Wal wal;
   private final Policy policy;
   private final Collection<EntryLog> logs;
-  private final Map<Integer, GroupMember> members;
-  private final CountDownLatch stopping = new CountDownLatch(1);
-  private final Thread thread;
+  private final Collection<Driver> drivers;
+  private final Lane lane;
 
   /** The head segment at the start of the latest rounds, newest first. */
   private final Deque<Integer> heads = new ArrayDeque<>();
 
+  private final Set<Integer> uploading = ConcurrentHashMap.newKeySet();
   private long recordsAtRound;
-  private long nanosAtRound = System.nanoTime();
+  private long nanosAtRound;
 
   Checkpoints(
-      Host host, Policy policy, Collection<EntryLog> logs, Map<Integer, GroupMember> members) {
+      Host host, Policy policy, Collection<EntryLog> logs, Collection<Driver> drivers, Lane lane) {
     this.host = host;
     this.policy = policy;
     this.logs = logs;
-    this.members = members;
+    this.drivers = drivers;
+    this.lane = lane;
     wal = host.wal();
     heads.add(wal.tailSegment());
-    thread =
-        Thread.ofPlatform().name("raft-checkpoints").daemon().start(host.alarm().guard(this::run));
+    nanosAtRound = lane.nanos();
   }
 
-  void stop() {
-    stopping.countDown();
-    Uninterruptibles.joinUninterruptibly(thread);
-  }
-
-  private void run() {
-    try {
-      boolean marked = false;
-      while (!Uninterruptibles.awaitUninterruptibly(stopping, Library.BEAT_MILLIS, MILLISECONDS)) {
-        // The library drops entries a moment after the mark.
-        if (marked) {
-          release();
-        }
-        marked = isDue();
-        if (marked) {
-          mark();
-        }
-      }
-    } catch (IOException e) {
-      throw new IOError(e);
+  /** Waits. */
+  void runIfDue() {
+    if (wal.headSegment() - heads.getFirst() >= policy.segments()
+        || wal.appendedRecords() - recordsAtRound >= policy.records()
+        || lane.nanos() - nanosAtRound >= policy.period().toNanos()) {
+      run();
     }
   }
 
-  private boolean isDue() {
-    return wal.headSegment() - heads.getFirst() >= policy.segments()
-        || wal.appendedRecords() - recordsAtRound >= policy.records()
-        || System.nanoTime() - nanosAtRound >= policy.period().toNanos();
-  }
-
-  private void mark() {
+  private void run() {
     heads.addFirst(wal.headSegment());
     if (heads.size() > policy.roundsForUpload() + GRACE_ROUNDS + 1) {
       heads.removeLast();
     }
     recordsAtRound = wal.appendedRecords();
-    nanosAtRound = System.nanoTime();
-    List<CompletableFuture<Runnable>> asked =
-        members.values().stream()
-            .filter(member -> member.isRunning() && !isSpared(member))
-            .map(member -> member.snapshots().mark())
-            .toList();
-    List<Runnable> marks = asked.stream().map(CompletableFuture::join).toList();
-    host.store().flush();
-    marks.forEach(Runnable::run);
+    nanosAtRound = lane.nanos();
+    uploading.clear();
+    Map<Driver, List<Runnable>> chosen = new LinkedHashMap<>();
+    for (Driver driver : drivers) {
+      chosen.put(driver, lane.on(driver.lane(), () -> choose(driver)).await());
+    }
+    host.workers().start(lane, host.store()::flush).await();
+    chosen.forEach((driver, steps) -> lane.on(driver.lane(), () -> finish(steps)).await());
+    host.workers().start(lane, this::release).await();
+  }
+
+  private List<Runnable> choose(Driver driver) {
+    return driver.members().stream().map(member -> member.checkpoint(isSpared(member))).toList();
+  }
+
+  private Done finish(List<Runnable> steps) {
+    steps.forEach(step -> host.alarm().guard(step).run());
+    return Done.DONE;
   }
 
   private boolean isSpared(GroupMember member) {
-    int rounds =
-        member.snapshots().isUploading()
-            ? policy.roundsForUpload()
-            : member.isAnyMemberBehind() ? policy.roundsForLaggard() : 0;
-    return rounds > 0 && member.entries().oldestSegment(wal.headSegment()) >= headBefore(rounds);
+    int rounds = member.isAnyMemberBehind() ? policy.roundsForLaggard() : 0;
+    if (member.isUploading()) {
+      uploading.add(member.group());
+      rounds = policy.roundsForUpload();
+    }
+    return rounds > 0 && member.oldestSegment() >= headBefore(rounds);
   }
 
   /**
@@ -144,7 +134,11 @@ final class Checkpoints {
     int keepFrom = wal.headSegment();
     long restated = 0;
     for (EntryLog log : logs) {
-      if (isStuck(log)) {
+      int rounds =
+          uploading.contains(log.ledger().group())
+              ? policy.roundsForUpload()
+              : policy.roundsForLaggard();
+      if (log.oldestSegment(wal.headSegment()) < headBefore(rounds + GRACE_ROUNDS)) {
         log.moveOutOfSegmentsBefore(heads.getFirst());
       }
       keepFrom = log.oldestSegment(keepFrom);
@@ -152,14 +146,6 @@ final class Checkpoints {
     }
     wal.sync(restated);
     wal.releaseBefore(keepFrom);
-  }
-
-  private boolean isStuck(EntryLog log) {
-    GroupMember member = members.get(log.ledger().group());
-    boolean leads = member != null && member.node().isLeader(false);
-    // A leader has a quorum, so its marks will free its entries by themselves.
-    int rounds = leads ? policy.roundsForUpload() : policy.roundsForLaggard();
-    return log.oldestSegment(wal.headSegment()) < headBefore(rounds + GRACE_ROUNDS);
   }
 
   private int headBefore(int rounds) {

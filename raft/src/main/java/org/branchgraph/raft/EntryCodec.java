@@ -1,57 +1,54 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.raft.consensus.LogEntry;
+import org.branchgraph.raft.format.Configuration;
 
 /** An entry on disk: {@code index(8) term(8) type(1)}, then its data or its configuration. */
 final class EntryCodec {
   private static final int HEADER_BYTES = 17;
+  private static final byte EMPTY = 1;
+  private static final byte DATA = 2;
+  private static final byte CONFIGURATION = 3;
 
   private EntryCodec() {}
 
-  static ByteBuffer[] encode(LogEntry entry) {
+  static ByteBuffer[] encode(long index, LogEntry entry) {
+    ByteString body = entry.getData();
+    byte type = body.isEmpty() ? EMPTY : DATA;
+    if (entry.getVotersCount() > 0) {
+      type = CONFIGURATION;
+      List<String> voters = MemberNames.of(entry.getVotersList());
+      body = Configuration.newBuilder().addAllVoters(voters).build().toByteString();
+    }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putLong(entry.getId().getIndex()).putLong(entry.getId().getTerm());
-    header.put((byte) entry.getType().getNumber()).flip();
-    return new ByteBuffer[] {header, isConfiguration(entry) ? peersOf(entry) : entry.getData()};
+    header.putLong(index).putLong(entry.getTerm()).put(type).flip();
+    return new ByteBuffer[] {header, body.asReadOnlyByteBuffer()};
   }
 
-  /** The entry's data is a view of the buffer. */
+  static long index(ByteBuffer record) {
+    return record.getLong(record.position());
+  }
+
+  /**
+   * The entry's data is a view of the buffer. A log of release 0.1.0 may also name the former
+   * voters in an entry. They differ by one member, so that the new ones' majority is enough.
+   */
   static LogEntry decode(ByteBuffer in) {
-    LogEntry entry = new LogEntry();
-    entry.setId(new LogId(in.getLong(), in.getLong()));
-    entry.setType(EntryType.forNumber(in.get()));
-    if (!isConfiguration(entry)) {
-      entry.setData(in.slice());
-      return entry;
+    LogEntry.Builder entry = LogEntry.newBuilder();
+    entry.setTerm(in.position(in.position() + Long.BYTES).getLong());
+    boolean configuration = in.get() == CONFIGURATION;
+    ByteString body = UnsafeByteOperations.unsafeWrap(in.slice());
+    if (configuration) {
+      entry.addAllVoters(
+          MemberNames.parse(Protos.parse(Configuration.parser(), body).getVotersList()));
+    } else {
+      entry.setData(body);
     }
-    EntryMeta peers =
-        Protos.parse(EntryMeta.getDefaultInstance().getParserForType(), ByteString.copyFrom(in));
-    entry.setPeers(PeerIds.parse(peers.getPeersList()));
-    if (peers.getOldPeersCount() > 0) {
-      entry.setOldPeers(PeerIds.parse(peers.getOldPeersList()));
-    }
-    return entry;
-  }
-
-  static boolean isConfiguration(LogEntry entry) {
-    return entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION;
-  }
-
-  private static ByteBuffer peersOf(LogEntry entry) {
-    EntryMeta.Builder peers =
-        EntryMeta.newBuilder()
-            .setTerm(entry.getId().getTerm())
-            .setType(entry.getType())
-            .addAllPeers(PeerIds.names(entry.getPeers()));
-    if (entry.getOldPeers() != null) {
-      peers.addAllOldPeers(PeerIds.names(entry.getOldPeers()));
-    }
-    return ByteBuffer.wrap(peers.build().toByteArray());
+    return entry.build();
   }
 }

@@ -1,71 +1,62 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.option.LogStorageOptions;
-import com.alipay.sofa.jraft.storage.LogStorage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.raft.consensus.Log;
+import org.branchgraph.raft.consensus.LogEntry;
+import org.branchgraph.raft.consensus.LogPoint;
+import org.branchgraph.raft.format.MemberState;
+import org.branchgraph.raft.format.SnapshotMark;
 import org.branchgraph.raft.wal.Wal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's entries in the shared log. Thread-safe.
+ * One group's entries in the shared log. Thread-safe, since checkpoints move entries.
  *
  * <p>An entry's record only says where that index now lives, and a truncation is a record of its
  * own. So an entry can be moved out of an old segment by writing it again.
  */
-final class EntryLog implements LogStorage {
-  /** What the library too calls the term of an entry that is gone. */
-  static final long DROPPED_TERM = 0;
+final class EntryLog implements Log {
+  /** Beyond this, entries that are durable but not applied yet are read back when they are. */
+  private static final int CACHED_BYTES_MAX = 4 << 20;
 
   private final Ledger ledger;
   private final Wal wal;
-  private final Alarm alarm;
   private final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
-  private final NavigableMap<Long, ConfigurationEntry> configurations = new TreeMap<>();
+  private final Long2ObjectLinkedOpenHashMap<LogEntry> cached =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** By the index from which they hold. Both begin at the base. */
+  private final NavigableMap<Long, Long> terms = new TreeMap<>();
+
+  private final NavigableMap<Long, List<Member>> voters = new TreeMap<>();
+
+  /** Every entry's term, while the log is read at start, where entries come in any order. */
+  private Long2LongOpenHashMap replayedTerms = new Long2LongOpenHashMap();
+
+  private long baseIndex;
   private long lastIndex;
-  private volatile long durableIndex;
+  private long cachedBytes;
+  private boolean promising;
 
-  /** The library asks for this entry, to learn its term, with every message. */
-  private @Nullable LogEntry newest;
-
-  EntryLog(int group, Wal wal, Alarm alarm) {
-    ledger = new Ledger(group, wal);
+  EntryLog(Ledger ledger, Wal wal) {
+    this.ledger = ledger;
     this.wal = wal;
-    this.alarm = alarm;
+    beginAt(LogPoint.getDefaultInstance());
   }
 
   Ledger ledger() {
     return ledger;
-  }
-
-  long durableIndex() {
-    return durableIndex;
-  }
-
-  /** The newest configuration's voters; none for a member that has no state yet. */
-  synchronized List<Member> members() {
-    SnapshotMeta snapshot = ledger.snapshot();
-    if (snapshot == null) {
-      return List.of();
-    }
-    Map.Entry<Long, ConfigurationEntry> last = configurations.lastEntry();
-    return PeerIds.members(
-        last != null && last.getKey() > snapshot.getLastIncludedIndex()
-            ? last.getValue().getConf().getPeers()
-            : PeerIds.parse(snapshot.getPeersList()));
   }
 
   /** Takes in a record at start. The buffer stands after the group. */
@@ -73,29 +64,150 @@ final class EntryLog implements LogStorage {
     byte type = record.get();
     ledger.replay(type, record);
     if (type == Ledger.ENTRY) {
-      place(EntryCodec.decode(record), position);
+      long index = EntryCodec.index(record);
+      LogEntry entry = EntryCodec.decode(record);
+      positions.put(index, position);
+      replayedTerms.put(index, entry.getTerm());
+      noteVoters(index, entry);
     } else if (type == Ledger.TRUNCATION) {
       forgetAfter(record.getLong());
     }
   }
 
   synchronized void finishReplay() throws DamagedLogException {
-    forgetDropped();
-    lastIndex = getFirstLogIndex() - 1;
-    while (positions.containsKey(lastIndex + 1)) {
-      lastIndex++;
+    SnapshotMark mark = ledger.state().getSnapshot();
+    if (positions.containsKey(mark.getIndex())
+        && replayedTerms.get(mark.getIndex()) != mark.getTerm()) {
+      // A crash came between taking a snapshot in and dropping the entries that it replaces.
+      cutAfter(0);
     }
-    durableIndex = lastIndex;
-    if (positions.size() != lastIndex - getFirstLogIndex() + 1) {
+    beginAt(
+        LogPoint.newBuilder()
+            .setIndex(mark.getIndex())
+            .setTerm(mark.getTerm())
+            .addAllVoters(MemberNames.parse(mark.getVotersList()))
+            .build());
+    while (positions.containsKey(lastIndex + 1)) {
+      extend(replayedTerms.get(lastIndex + 1));
+    }
+    replayedTerms = new Long2LongOpenHashMap(0);
+    if (positions.size() != lastIndex - baseIndex) {
       throw new DamagedLogException(
           "the log lacks entry %d of group %d".formatted(lastIndex + 1, ledger.group()));
     }
   }
 
+  @Override
+  public long term() {
+    return ledger.state().getTerm();
+  }
+
+  @Override
+  public @Nullable Member vote() {
+    String vote = ledger.state().getVote();
+    return vote.isEmpty() ? null : MemberNames.parse(vote);
+  }
+
+  @Override
+  public synchronized void saveVote(long term, @Nullable Member vote) {
+    ledger.update(state -> state.setTerm(term).setVote(vote == null ? "" : MemberNames.of(vote)));
+    promising = true;
+  }
+
+  @Override
+  public synchronized long baseIndex() {
+    return baseIndex;
+  }
+
+  @Override
+  public synchronized long lastIndex() {
+    return lastIndex;
+  }
+
+  @Override
+  public synchronized long termAt(long index) {
+    return Invariants.present(terms.floorEntry(index), "an entry that is kept").getValue();
+  }
+
+  @Override
+  public synchronized List<Member> votersAt(long index) {
+    return Invariants.present(voters.floorEntry(index), "an entry that is kept").getValue();
+  }
+
+  @Override
+  public synchronized LogEntry entry(long index) {
+    LogEntry entry = cached.get(index);
+    return entry != null ? entry : EntryCodec.decode(read(index));
+  }
+
+  @Override
+  public synchronized void append(LogEntry entry) {
+    extend(entry.getTerm());
+    positions.put(lastIndex, ledger.append(Ledger.ENTRY, EntryCodec.encode(lastIndex, entry)));
+    noteVoters(lastIndex, entry);
+    cached.put(lastIndex, entry);
+    cachedBytes += entry.getData().size();
+    promising = true;
+  }
+
+  /** Needs no sync: it becomes durable with the entries that replace the ones cut off. */
+  @Override
+  public synchronized void truncateAfter(long index) {
+    if (index < lastIndex) {
+      cutAfter(index);
+    }
+  }
+
+  /** Whether there are votes or entries that no {@link #promise} covers yet. */
+  synchronized boolean isPromising() {
+    return promising;
+  }
+
+  /** What must be synced before anybody hears of the votes and entries so far. */
+  synchronized Ledger.Receipt promise() {
+    promising = false;
+    return ledger.promise();
+  }
+
+  synchronized boolean isDurable(long index) {
+    return wal.isDurable(positions.get(index));
+  }
+
+  /** Lets go of the copies in memory that are no longer needed. */
+  synchronized void trimCache(long appliedIndex) {
+    while (!cached.isEmpty()
+        && (cached.firstLongKey() <= appliedIndex || cachedBytes > CACHED_BYTES_MAX)
+        && isDurable(cached.firstLongKey())) {
+      cachedBytes -= cached.removeFirst().getData().size();
+    }
+  }
+
+  synchronized LogPoint pointAt(long index) {
+    LogPoint.Builder point = LogPoint.newBuilder().setIndex(index).setTerm(termAt(index));
+    return point.addAllVoters(votersAt(index)).build();
+  }
+
+  /** Drops the entries up to the point, which the store holds durably. */
+  synchronized void compact(LogPoint point) {
+    if (point.getIndex() > baseIndex) {
+      ledger.update(state -> state.setSnapshot(mark(point)));
+      beginAt(point);
+    }
+  }
+
+  /** Drops all entries and goes on from the point, in one write with the other change. */
+  synchronized void reset(LogPoint point, Consumer<MemberState.Builder> change) {
+    ledger.update(state -> change.accept(state.setSnapshot(mark(point))));
+    cutAfter(0);
+    beginAt(point);
+  }
+
   /** Ends the present member for good, once the log is next synced. */
   synchronized void retire() {
-    truncateSuffix(0);
+    cutAfter(0);
     ledger.retire();
+    beginAt(LogPoint.getDefaultInstance());
+    promising = false;
   }
 
   /** The oldest segment that holds an entry, or the given one if that is older. */
@@ -105,9 +217,9 @@ final class EntryLog implements LogStorage {
   }
 
   /** Writes again the entries that lie before the segment. Slow. */
-  void moveOutOfSegmentsBefore(int segment) throws IOException {
+  void moveOutOfSegmentsBefore(int segment) {
     long unsyncedBytes = 0;
-    for (long index = getFirstLogIndex(); index <= getLastLogIndex(); index++) {
+    for (long index = baseIndex() + 1, last = lastIndex(); index <= last; index++) {
       unsyncedBytes += moveIfBefore(index, segment);
       if (unsyncedBytes > Fragments.BYTES_MAX) {
         wal.sync(ledger.restate());
@@ -116,128 +228,7 @@ final class EntryLog implements LogStorage {
     }
   }
 
-  @Override
-  public synchronized boolean init(LogStorageOptions options) {
-    configurations.values().forEach(options.getConfigurationManager()::add);
-    return true;
-  }
-
-  @Override
-  public void shutdown() {}
-
-  @Override
-  public long getFirstLogIndex() {
-    return ledger.state().getDroppedIndex() + 1;
-  }
-
-  @Override
-  public synchronized long getLastLogIndex() {
-    return lastIndex;
-  }
-
-  /**
-   * The library reads an entry after it has let go of the lock under which it checked the index,
-   * and takes a missing one for corruption. So one that was dropped meanwhile has a stand-in, which
-   * {@link Outbound} never sends.
-   */
-  @Override
-  public synchronized @Nullable LogEntry getEntry(long index) {
-    if (index >= getFirstLogIndex()) {
-      return held(index);
-    }
-    LogEntry standIn = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    standIn.setId(new LogId(index, DROPPED_TERM));
-    return standIn;
-  }
-
-  synchronized @Nullable LogEntry held(long index) {
-    if (index == lastIndex && newest != null) {
-      return newest;
-    }
-    try {
-      return positions.containsKey(index) ? EntryCodec.decode(read(index)) : null;
-    } catch (IOException e) {
-      alarm.failed(e);
-      throw new IOError(e);
-    }
-  }
-
-  @Deprecated
-  @Override
-  public long getTerm(long index) {
-    LogEntry entry = getEntry(index);
-    return entry == null ? 0 : entry.getId().getTerm();
-  }
-
-  @Override
-  public boolean appendEntry(LogEntry entry) {
-    return appendEntries(List.of(entry)) == 1;
-  }
-
-  @Override
-  public int appendEntries(List<LogEntry> entries) {
-    synchronized (this) {
-      for (LogEntry entry : entries) {
-        reachTerm(entry.getId().getTerm());
-        place(entry, ledger.append(Ledger.ENTRY, EntryCodec.encode(entry)));
-        lastIndex = entry.getId().getIndex();
-        newest = entry;
-      }
-    }
-    try {
-      ledger.sync(ledger.promise());
-    } catch (IOError e) {
-      alarm.failed(e);
-      throw e;
-    }
-    durableIndex = getLastLogIndex();
-    return entries.size();
-  }
-
-  @Override
-  public synchronized boolean truncatePrefix(long firstIndexKept) {
-    ledger.update(state -> state.setDroppedIndex(firstIndexKept - 1));
-    forgetDropped();
-    if (lastIndex < firstIndexKept) {
-      endAt(firstIndexKept - 1);
-    }
-    return true;
-  }
-
-  /** Needs no sync: it becomes durable with the entries that replace the ones cut off. */
-  @Override
-  public synchronized boolean truncateSuffix(long lastIndexKept) {
-    ledger.append(Ledger.TRUNCATION, ByteBuffer.allocate(Long.BYTES).putLong(0, lastIndexKept));
-    forgetAfter(lastIndexKept);
-    endAt(lastIndexKept);
-    return true;
-  }
-
-  @Override
-  public synchronized boolean reset(long nextLogIndex) {
-    return truncateSuffix(0) && truncatePrefix(nextLogIndex);
-  }
-
-  /**
-   * A candidate stores its new term only after a wait without the library's lock, in which it may
-   * take entries of that term from a rival. It has asked for no vote by then.
-   */
-  private void reachTerm(long term) {
-    if (term > ledger.state().getTerm()) {
-      ledger.update(
-          state -> {
-            if (term > state.getTerm()) {
-              state.setTerm(term).clearVote();
-            }
-          });
-    }
-  }
-
-  private ByteBuffer read(long index) throws IOException {
-    return wal.read(positions.get(index)).position(Ledger.HEADER_BYTES);
-  }
-
-  private synchronized int moveIfBefore(long index, int segment) throws IOException {
+  private synchronized int moveIfBefore(long index, int segment) {
     if (!positions.containsKey(index) || Wal.segmentOf(positions.get(index)) >= segment) {
       return 0;
     }
@@ -246,33 +237,57 @@ final class EntryLog implements LogStorage {
     return entry.remaining();
   }
 
-  private void place(LogEntry entry, long position) {
-    positions.put(entry.getId().getIndex(), position);
-    if (EntryCodec.isConfiguration(entry)) {
-      Configuration old =
-          entry.getOldPeers() == null
-              ? new Configuration()
-              : new Configuration(entry.getOldPeers());
-      configurations.put(
-          entry.getId().getIndex(),
-          new ConfigurationEntry(entry.getId().copy(), new Configuration(entry.getPeers()), old));
+  private ByteBuffer read(long index) {
+    Invariants.check(positions.containsKey(index), "an entry that is kept");
+    try {
+      return wal.read(positions.get(index)).position(Ledger.HEADER_BYTES);
+    } catch (IOException e) {
+      throw new IOError(e);
     }
   }
 
-  private void endAt(long index) {
+  private static SnapshotMark.Builder mark(LogPoint point) {
+    return SnapshotMark.newBuilder()
+        .setIndex(point.getIndex())
+        .setTerm(point.getTerm())
+        .addAllVoters(MemberNames.of(point.getVotersList()));
+  }
+
+  private void extend(long term) {
+    if (termAt(lastIndex++) != term) {
+      terms.put(lastIndex, term);
+    }
+  }
+
+  private void noteVoters(long index, LogEntry entry) {
+    if (entry.getVotersCount() > 0) {
+      voters.put(index, entry.getVotersList());
+    }
+  }
+
+  private void beginAt(LogPoint base) {
+    baseIndex = base.getIndex();
+    lastIndex = Math.max(lastIndex, baseIndex);
+    forget(index -> index <= baseIndex);
+    terms.put(baseIndex, base.getTerm());
+    voters.put(baseIndex, base.getVotersList());
+  }
+
+  private void cutAfter(long index) {
+    ledger.append(Ledger.TRUNCATION, ByteBuffer.allocate(Long.BYTES).putLong(0, index));
+    forgetAfter(index);
     lastIndex = index;
-    durableIndex = index;
-    newest = null;
   }
 
-  private void forgetDropped() {
-    long first = getFirstLogIndex();
-    positions.keySet().removeIf((long held) -> held < first);
-    configurations.headMap(first).clear();
+  private void forgetAfter(long last) {
+    forget(index -> index > last);
   }
 
-  private void forgetAfter(long index) {
-    positions.keySet().removeIf((long held) -> held > index);
-    configurations.tailMap(index, false).clear();
+  private void forget(LongPredicate gone) {
+    positions.keySet().removeIf(gone);
+    cached.keySet().removeIf(gone);
+    cachedBytes = cached.values().stream().mapToLong(entry -> entry.getData().size()).sum();
+    terms.keySet().removeIf(gone::test);
+    voters.keySet().removeIf(gone::test);
   }
 }

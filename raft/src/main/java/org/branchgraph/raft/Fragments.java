@@ -1,13 +1,17 @@
 package org.branchgraph.raft;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.raft.consensus.LogEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a proposal into Raft entries, and puts it together again. A fragment is {@code total(4)
- * offset(4) bytes}. A first fragment discards what a fallen leader left unfinished.
+ * offset(4) bytes}. What a fallen leader left unfinished is discarded.
  */
 final class Fragments {
   /** A message can hold two, and should stay under half of the collector's smallest region. */
@@ -15,39 +19,42 @@ final class Fragments {
 
   private static final int HEADER_BYTES = 8;
 
-  private volatile @Nullable ByteBuffer unfinished;
+  private @Nullable ByteBuffer unfinished;
+  private long term;
 
-  static void cut(byte[] entry, Consumer<ByteBuffer> fragments) {
-    int offset = 0;
-    do {
-      int length = Math.min(BYTES_MAX, entry.length - offset);
-      ByteBuffer fragment = ByteBuffer.allocate(HEADER_BYTES + length);
-      fragments.accept(
-          fragment.putInt(entry.length).putInt(offset).put(entry, offset, length).flip());
-      offset += length;
-    } while (offset < entry.length);
+  /** Each is made when it is asked for. */
+  static Iterator<ByteString> cut(byte[] proposal) {
+    return IntStream.range(0, Math.max(1, Math.ceilDiv(proposal.length, BYTES_MAX)))
+        .mapToObj(number -> fragment(proposal, number * BYTES_MAX))
+        .iterator();
   }
 
-  /** Returns the proposal that this fragment completes, if it does. */
-  byte @Nullable [] add(ByteBuffer fragment) {
-    ByteBuffer in = fragment.duplicate();
+  private static ByteString fragment(byte[] proposal, int offset) {
+    int length = Math.min(BYTES_MAX, proposal.length - offset);
+    ByteBuffer fragment = ByteBuffer.allocate(HEADER_BYTES + length);
+    fragment.putInt(proposal.length).putInt(offset).put(proposal, offset, length);
+    return UnsafeByteOperations.unsafeWrap(fragment.array());
+  }
+
+  /** Returns the proposal that this entry completes, if it does. */
+  byte @Nullable [] add(LogEntry entry) {
+    if (entry.getTerm() != term) {
+      term = entry.getTerm();
+      unfinished = null;
+    }
+    if (entry.getData().isEmpty()) {
+      return null;
+    }
+    ByteBuffer in = entry.getData().asReadOnlyByteBuffer();
     int total = in.getInt();
-    int offset = in.getInt();
-    ByteBuffer whole =
-        offset == 0
-            ? ByteBuffer.allocate(total)
-            : Invariants.present(unfinished, "a first fragment");
-    Invariants.check(whole.position() == offset, "fragments without gaps");
+    ByteBuffer whole = unfinished == null ? ByteBuffer.allocate(total) : unfinished;
+    Invariants.check(whole.position() == in.getInt(), "fragments without gaps");
     whole.put(in);
     unfinished = whole.hasRemaining() ? whole : null;
     return whole.hasRemaining() ? null : whole.array();
   }
 
-  boolean midEntry() {
+  boolean isMidway() {
     return unfinished != null;
-  }
-
-  void clear() {
-    unfinished = null;
   }
 }

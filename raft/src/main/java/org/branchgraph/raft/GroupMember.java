@@ -1,163 +1,100 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Objects;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.StateMachine;
-import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.raft.consensus.Leader;
+import org.branchgraph.raft.consensus.LogPoint;
+import org.branchgraph.raft.consensus.Message;
+import org.branchgraph.raft.consensus.Outbox;
+import org.branchgraph.raft.consensus.Raft;
+import org.branchgraph.raft.format.Chunk;
+import org.branchgraph.raft.format.Envelope;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** This node's member of one group: its parts, and their life from opening to stop. */
-final class GroupMember {
-  private final Host host;
-  private final Post post;
+/**
+ * This node's member of one group: it connects the consensus to the disk, the peers and the
+ * machine.
+ */
+final class GroupMember implements Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
+
+  private record Letter(Member peer, Message message) {}
+
   private final Member self;
   private final EntryLog entries;
-  private final Machine machine;
-  private final Library library;
-  private final Votes votes;
-  private final Proposals proposals;
-  private final Applier applier;
-  private final Followers followers;
-  private final Elections elections = new Elections();
-  private final ElectionTimer electionTimer;
-  private final Inbound inbound = new Inbound(this);
-  private final Vouching vouching = new Vouching(this);
-  private final Snapshots snapshots = new Snapshots(this);
-  private final CompletableFuture<Void> started = new CompletableFuture<>();
-  private CompletableFuture<Void> replayed = CompletableFuture.completedFuture(null);
-  private volatile List<Member> others = List.of();
-  private volatile boolean silent;
+  private final StateMachine machine;
+  private final Host host;
+  private final Driver driver;
+  private final Raft raft;
+  private final Vouching vouching;
+  private final SnapshotUploads uploads;
+  private final SnapshotDownload download;
 
-  GroupMember(
-      Host host,
-      Post post,
-      Member self,
-      EntryLog entries,
-      Lane lane,
-      StateMachine stateMachine,
-      Runnable flushDue) {
-    this.host = host;
-    this.post = post;
+  /**
+   * The last that each peer said before this member was vouched for, such as a first vote request.
+   */
+  private final Map<Member, Message> early = new LinkedHashMap<>();
+
+  /** Messages that wait for the next sync, and for the one under way. */
+  private List<Letter> afterNextSync = new ArrayList<>();
+
+  private List<Letter> afterThisSync = new ArrayList<>();
+  private Ledger.@Nullable Receipt syncing;
+  private Applier applier;
+
+  /** Present while the machine has been told that it leads. */
+  private @Nullable Proposals proposals;
+
+  private @Nullable Member followed;
+  private LogPoint lastCheckpoint = LogPoint.getDefaultInstance();
+  private boolean campaignsAtOnce;
+  private boolean takesPart;
+  private boolean stopped;
+
+  GroupMember(Member self, EntryLog entries, StateMachine machine, Host host, Driver driver) {
     this.self = self;
     this.entries = entries;
-    electionTimer = new ElectionTimer(host, elections);
-    machine = new Machine(lane, stateMachine);
-    library = new Library(group(), self);
-    votes = new Votes(entries.ledger(), host);
-    proposals = new Proposals(node(), lane, entries, host.alarm());
-    applier = new Applier(this, stateMachine.appliedIndex());
-    followers = new Followers(this, flushDue);
-    refreshMembers();
+    this.machine = machine;
+    this.host = host;
+    this.driver = driver;
+    raft = new Raft(group(), self, entries, this, entries.ledger().committedIn(entries));
+    vouching = new Vouching(self, entries, host, driver);
+    applier = new Applier(entries, machine);
+    uploads = new SnapshotUploads(driver.lane(), host, machine, this::post);
+    download = new SnapshotDownload(driver.lane(), host, raft, entries, machine, this::post);
   }
 
   /**
-   * Replays the log, and joins the group once the others have vouched for this member.
+   * Applies what the log knows to be committed, and joins the group once it is vouched for.
    *
    * @param first whether to campaign at once, as the preferred leader of a new group
    */
   void start(boolean first) {
-    replayed = CompletableFuture.runAsync(host.alarm().guard(applier::replay), host.workers());
-    replayed.runAfterBothAsync(
-        vouching.vouched(), host.alarm().guard(() -> join(first)), host.workers());
+    campaignsAtOnce = first || raft.voters().equals(List.of(self));
+    host.transfers().register(group(), driver.lane(), machine);
+    driver.add(this);
     vouching.greet();
   }
 
-  private void join(boolean first) {
-    elections.settled("");
-    if (!host.alarm().silenced() && library.start(this)) {
-      started.complete(null);
-      if (first) {
-        campaignIn(Opening.FOUNDING_TERM);
-      }
-    }
-  }
-
-  /** From now on the state machine gets no calls. */
-  void release() {
-    machine.release();
-    applier.release();
-  }
-
-  /** Slow. */
-  void stop() {
-    release();
-    replayed.join();
-    library.stop(host.workers());
-  }
-
-  /** From now on it sends and receives nothing: its ledger is about to be erased. */
-  void silence() {
-    silent = true;
-  }
-
-  boolean isSilent() {
-    return silent;
-  }
-
-  boolean isRunning() {
-    return started.isDone() && !machine.released();
-  }
-
-  /** Runs the task on a worker, once this member takes part. */
-  void whenStarted(Runnable task) {
-    started.thenRunAsync(host.alarm().guard(task), host.workers());
-  }
-
-  /** Gives up the term, and stands for election again. */
-  void campaignAfter(long term) {
-    whenStarted(
-        () -> {
-          campaignIn(term + 1);
-          campaignIn(term + 1);
-        });
-  }
-
-  /** Moves up to the term, or, as a follower that is in it already, campaigns for the next. */
-  private void campaignIn(long term) {
-    TimeoutNowRequest request =
-        TimeoutNowRequest.newBuilder()
-            .setGroupId("")
-            .setServerId("")
-            .setPeerId("")
-            .setTerm(term)
-            .build();
-    try {
-      node().handleTimeoutNowRequest(request, Library.replyTo(reply -> {}));
-    } catch (IllegalStateException e) {
-      if (isRunning()) {
-        throw e;
-      }
-    }
-  }
-
-  void tick() {
-    refreshMembers();
-    vouching.tick();
-    followers.tick();
-  }
-
-  List<Member> members() {
-    return started.isDone()
-        ? PeerIds.members(node().getCurrentConf().getPeers())
-        : entries.members();
-  }
-
-  /** The other voters, as of a moment ago. Takes no lock. */
-  List<Member> others() {
-    return others;
-  }
-
-  /** Whether another member will soon want entries that a checkpoint would drop. */
-  boolean isAnyMemberBehind() {
-    return vouching.isAnyMemberAbsent()
-        || (node().isLeader(false) && !followers.lagging(others).isEmpty());
-  }
-
-  private void refreshMembers() {
-    others = members().stream().filter(member -> !member.equals(self)).toList();
-    elections.takeTurn(group(), self, others);
+  /**
+   * From now on it sends nothing, and the machine gets no calls. Ends once no snapshot is loading.
+   */
+  Promise<Done> stop() {
+    stopped = true;
+    endTerm();
+    driver.remove(this);
+    uploads.closeAll();
+    return download.cancel();
   }
 
   int group() {
@@ -168,59 +105,246 @@ final class GroupMember {
     return self;
   }
 
-  Host host() {
-    return host;
+  Driver driver() {
+    return driver;
   }
 
-  Post post() {
-    return post;
+  List<Member> voters() {
+    return raft.voters();
   }
 
-  NodeImpl node() {
-    return library.node();
+  @Nullable Member leader() {
+    return raft.leader();
   }
 
-  EntryLog entries() {
-    return entries;
+  /** Null unless the machine leads. */
+  @Nullable Proposals proposals() {
+    return proposals != null && proposals.leader().equals(raft.leading()) ? proposals : null;
   }
 
-  Machine machine() {
-    return machine;
+  void wake() {
+    driver.wake(this);
   }
 
-  Votes votes() {
-    return votes;
+  void receive(String node, Envelope envelope) {
+    Member sender = MemberNames.member(node, envelope.getFrom());
+    if (stopped) {
+      return;
+    } else if (envelope.hasAbsent()) {
+      vouching.unreachable(node);
+    } else if (envelope.hasForsaken()) {
+      forsaken();
+    } else if (vouching.admit(sender, envelope)) {
+      switch (envelope.getBodyCase()) {
+        case MESSAGE -> step(sender, envelope.getMessage());
+        case FETCH -> uploads.serve(sender, envelope.getFetch(), snapshotStart());
+        case CHUNK -> download.receive(envelope.getChunk());
+        case GREETING, NEWS, ABSENT, FORSAKEN, BODY_NOT_SET -> {}
+      }
+    }
+    wake();
   }
 
-  Proposals proposals() {
-    return proposals;
+  void connectionLost(String node) {
+    vouching.unreachable(node);
+    download.connectionLost(node);
+    Member leader = raft.leader();
+    if (leader != null && leader.getNode().equals(node)) {
+      raft.leaderLost();
+    }
+    wake();
   }
 
-  Applier applier() {
-    return applier;
+  void tick(boolean heartbeat, boolean news) {
+    vouching.tick(news);
+    uploads.tick();
+    if (takesPart) {
+      raft.tick(heartbeat);
+    }
+    wake();
   }
 
-  Followers followers() {
-    return followers;
+  /** The first half of a turn: appends what the machine has proposed, and sends it. */
+  void replicate() {
+    if (stopped) {
+      return;
+    }
+    if (!takesPart && vouching.isVouchedFor()) {
+      takesPart = true;
+      if (campaignsAtOnce) {
+        raft.campaign();
+      }
+      early.forEach(raft::step);
+      early.clear();
+    }
+    Proposals current = proposals();
+    if (current != null) {
+      current.feed();
+    }
+    raft.flush();
   }
 
-  Elections elections() {
-    return elections;
+  /** The second half: tells the machine of changes of leader, and of what is committed. */
+  void apply() {
+    if (stopped || download.isLoading()) {
+      return;
+    } else if (download.takeLoaded()) {
+      applier = new Applier(entries, machine);
+    }
+    boolean deposed = proposals != null && proposals() == null;
+    if (deposed || !Objects.equals(followed, raft.leader())) {
+      endTerm();
+      followed = raft.leader();
+      machine.follow(followed == null ? null : followed.getNode());
+    }
+    Leader leader = raft.leading();
+    if (applier.applyUpTo(raft.commit(), leader == null)) {
+      wake();
+    }
+    if (proposals != null) {
+      proposals.giveProofs();
+    } else if (leader != null && applier.index() >= leader.firstIndex()) {
+      LOG.info("leading group {} in term {}", group(), leader.term());
+      proposals = new Proposals(leader);
+      machine.lead(leader.term());
+    }
   }
 
-  ElectionTimer electionTimer() {
-    return electionTimer;
+  boolean needsSync() {
+    return !stopped && entries.isPromising();
   }
 
-  Inbound inbound() {
-    return inbound;
+  /** Returns the position in the log up to which it must be synced before {@link #endSync}. */
+  long beginSync() {
+    if (!needsSync()) {
+      return 0;
+    }
+    afterThisSync = afterNextSync;
+    afterNextSync = new ArrayList<>();
+    syncing = entries.promise();
+    return syncing.position();
   }
 
-  Vouching vouching() {
-    return vouching;
+  void endSync() {
+    Ledger.Receipt receipt = syncing;
+    syncing = null;
+    if (receipt != null && !stopped) {
+      entries.ledger().synced(receipt);
+      List<Letter> due = afterThisSync;
+      afterThisSync = new ArrayList<>();
+      due.forEach(this::deliver);
+      wake();
+    }
   }
 
-  Snapshots snapshots() {
-    return snapshots;
+  @Override
+  public void send(Member to, Message message) {
+    boolean routine = message.hasHeartbeatReply() && message.getHeartbeatReply().getRound() == 0;
+    vouching.send(to, Envelope.newBuilder().setMessage(message), !routine);
+  }
+
+  @Override
+  public void sendWhenDurable(Member to, Message message) {
+    Letter letter = new Letter(to, message);
+    if (entries.isPromising()) {
+      afterNextSync.add(letter);
+    } else if (syncing != null) {
+      afterThisSync.add(letter);
+    } else if (to.equals(self)) {
+      driver.execute(() -> deliver(letter));
+    } else {
+      send(to, message);
+    }
+  }
+
+  @Override
+  public void fetchSnapshot(Member leader) {
+    download.start(leader).onDone(unused -> wake());
+  }
+
+  /**
+   * Picks a place in the log that has been applied. Run the result after the next flush of the
+   * store. It drops the entries up to the place before this one, unless they are spared.
+   */
+  Runnable checkpoint(boolean spared) {
+    if (!hasSteadyState()) {
+      return () -> {};
+    }
+    LogPoint point = applier.point();
+    long applied = machine.appliedIndex();
+    return () -> {
+      if (!stopped) {
+        entries
+            .ledger()
+            .update(state -> state.setFlushedIndex(Math.max(state.getFlushedIndex(), applied)));
+        entries.compact(spared ? LogPoint.getDefaultInstance() : lastCheckpoint);
+        lastCheckpoint = point;
+      }
+    };
+  }
+
+  int oldestSegment() {
+    return entries.oldestSegment(host.wal().headSegment());
+  }
+
+  boolean isUploading() {
+    return uploads.isUnderWay();
+  }
+
+  /** Whether another member will soon want entries that a checkpoint would drop. */
+  boolean isAnyMemberBehind() {
+    Leader leader = raft.leading();
+    return vouching.isAnyMemberAbsent() || (leader != null && leader.hasLaggard());
+  }
+
+  private @Nullable Chunk snapshotStart() {
+    return hasSteadyState()
+        ? Chunk.newBuilder().setPoint(applier.point()).setTerm(entries.term()).build()
+        : null;
+  }
+
+  private boolean hasSteadyState() {
+    return entries.baseIndex() > 0 && !download.isLoading() && !download.isLoaded();
+  }
+
+  private void post(Member to, Envelope.Builder envelope) {
+    if (!stopped) {
+      vouching.send(to, envelope, true);
+    }
+  }
+
+  private void step(Member from, Message message) {
+    if (takesPart) {
+      raft.step(from, message);
+    } else {
+      early.put(from, message);
+    }
+  }
+
+  private void deliver(Letter letter) {
+    if (!letter.peer().equals(self)) {
+      send(letter.peer(), letter.message());
+    } else if (!stopped) {
+      raft.step(self, letter.message());
+      wake();
+    }
+  }
+
+  private void endTerm() {
+    if (proposals != null) {
+      LOG.info("no longer leading group {}", group());
+      proposals.end(
+          Failure.Kind.WRONG_REPLICA.because("group " + group() + " has lost its leader"));
+      proposals = null;
+    }
+  }
+
+  /** Its log has parted from the group's, which Raft can neither see nor mend. */
+  private void forsaken() {
+    stop();
+    Ledger.Receipt noted = entries.ledger().update(state -> state.setForsaken(true));
+    host.workers()
+        .start(driver.lane(), () -> host.wal().sync(noted.position()))
+        .onDone(unused -> host.alarm().forsaken(group()));
   }
 }

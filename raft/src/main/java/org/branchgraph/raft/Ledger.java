@@ -1,7 +1,5 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -9,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.log.Member;
-import org.branchgraph.core.net.Protos;
+import org.branchgraph.raft.consensus.Log;
 import org.branchgraph.raft.format.Gap;
 import org.branchgraph.raft.format.Hearsay;
 import org.branchgraph.raft.format.MemberState;
 import org.branchgraph.raft.wal.Wal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one group's records into the shared log, and keeps what is not an entry. Thread-safe.
@@ -40,14 +38,17 @@ final class Ledger {
 
   private final int group;
   private final Wal wal;
+  private final LongSupplier wallMillis;
   private final Map<Member, Long> heard = new HashMap<>();
   private final AtomicLong durableCounter = new AtomicLong();
   private volatile MemberState state = MemberState.getDefaultInstance();
-  private volatile LogId committed = new LogId();
+  private long committedIndex;
+  private long committedTerm;
   private long counter;
   private boolean leapt;
 
-  Ledger(int group, Wal wal) {
+  Ledger(int group, Wal wal, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.group = group;
     this.wal = wal;
   }
@@ -58,13 +59,6 @@ final class Ledger {
 
   MemberState state() {
     return state;
-  }
-
-  @Nullable SnapshotMeta snapshot() {
-    MemberState current = state;
-    return current.getSnapshot().isEmpty()
-        ? null
-        : Protos.parse(SnapshotMeta.getDefaultInstance().getParserForType(), current.getSnapshot());
   }
 
   synchronized long counter() {
@@ -102,12 +96,16 @@ final class Ledger {
     }
   }
 
-  LogId committed() {
-    return committed;
+  /** An index that is known to be committed in that log, which a crash may have cut short. */
+  synchronized long committedIn(Log log) {
+    long index = Math.min(committedIndex, log.lastIndex());
+    // An entry of the same term and no higher index is part of the committed log too.
+    return index > log.baseIndex() && log.termAt(index) == committedTerm ? index : 0;
   }
 
-  void noteCommitted(LogId entry) {
-    committed = entry;
+  synchronized void noteCommitted(long index, long term) {
+    committedIndex = index;
+    committedTerm = term;
   }
 
   /** Changes the state in a way that may be lost in a crash. */
@@ -130,7 +128,7 @@ final class Ledger {
   private void leap() {
     leapt = true;
     Gap.Builder gap = Gap.newBuilder().setAfter(counter);
-    counter = Math.max(counter + LEAP_MIN, System.currentTimeMillis() * LEAP_MIN);
+    counter = Math.max(counter + LEAP_MIN, wallMillis.getAsLong() * LEAP_MIN);
     update(
         changed -> {
           if (changed.addGaps(gap.setBefore(counter)).getGapsCount() > GAPS_MAX) {
@@ -139,8 +137,8 @@ final class Ledger {
         });
   }
 
-  void sync(Receipt receipt) {
-    wal.sync(receipt.position());
+  /** Call it once the receipt's position has been synced. */
+  void synced(Receipt receipt) {
     durableCounter.accumulateAndGet(receipt.counter(), Math::max);
   }
 
@@ -157,7 +155,7 @@ final class Ledger {
     counter = 0;
     leapt = false;
     durableCounter.set(0);
-    committed = new LogId();
+    noteCommitted(0, 0);
     heard.clear();
     restate();
   }
@@ -177,18 +175,18 @@ final class Ledger {
       state = MemberState.parseFrom(record);
     } else if (type == HEARSAY) {
       Hearsay hearsay = Hearsay.parseFrom(record);
-      committed = new LogId(hearsay.getCommittedIndex(), hearsay.getCommittedTerm());
+      noteCommitted(hearsay.getCommittedIndex(), hearsay.getCommittedTerm());
       heard.clear();
       for (Hearsay.Heard one : hearsay.getHeardList()) {
-        heard.put(PeerIds.member(one.getNode(), one.getIncarnation()), one.getCounter());
+        heard.put(MemberNames.member(one.getNode(), one.getIncarnation()), one.getCounter());
       }
     }
   }
 
   private Receipt appendHearsay() {
-    LogId known = committed;
+
     Hearsay.Builder hearsay =
-        Hearsay.newBuilder().setCommittedIndex(known.getIndex()).setCommittedTerm(known.getTerm());
+        Hearsay.newBuilder().setCommittedIndex(committedIndex).setCommittedTerm(committedTerm);
     heard.forEach(
         (member, itsCounter) ->
             hearsay.addHeard(

@@ -1,9 +1,9 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.raft.consensus.LogPoint;
 import org.branchgraph.raft.format.MemberState;
 
 /** How a member begins, given what the log and the store hold for its group. */
@@ -14,7 +14,7 @@ enum Opening {
   /** It must never take part. */
   BARRED;
 
-  static final long FOUNDING_TERM = 1;
+  private static final long FOUNDING_TERM = 1;
 
   /** Compares the two, and brings the log into line with the member. */
   static Opening of(EntryLog entries, Member self, StateMachine machine, Alarm alarm) {
@@ -42,7 +42,7 @@ enum Opening {
               .formatted(ledger.group(), applied, ledger.state().getFlushedIndex()));
       return BARRED;
     }
-    if (ledger.snapshot() == null
+    if (!ledger.state().hasSnapshot()
         && applied == Replication.FOUNDING_INDEX
         && machine.founders().contains(self)) {
       found(entries, machine);
@@ -53,20 +53,17 @@ enum Opening {
 
   /** Every founder pretends to have taken the same snapshot. Lost in a crash, it is made again. */
   private static void found(EntryLog entries, StateMachine machine) {
-    SnapshotMeta snapshot =
-        SnapshotMeta.newBuilder()
-            .setLastIncludedIndex(Replication.FOUNDING_INDEX)
-            .setLastIncludedTerm(FOUNDING_TERM)
-            .addAllPeers(PeerIds.names(machine.founders().stream().map(PeerIds::of).toList()))
+    LogPoint start =
+        LogPoint.newBuilder()
+            .setIndex(Replication.FOUNDING_INDEX)
+            .setTerm(FOUNDING_TERM)
+            .addAllVoters(machine.founders())
             .build();
-    entries
-        .ledger()
-        .update(
-            state ->
-                state
-                    .setTerm(Math.max(FOUNDING_TERM, state.getTerm()))
-                    .setSnapshot(snapshot.toByteString())
-                    .setFlushedIndex(Replication.FOUNDING_INDEX));
-    entries.truncatePrefix(Replication.FOUNDING_INDEX + 1);
+    entries.reset(
+        start,
+        state ->
+            state
+                .setTerm(Math.max(FOUNDING_TERM, state.getTerm()))
+                .setFlushedIndex(Replication.FOUNDING_INDEX));
   }
 }

@@ -1,138 +1,85 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Node;
-import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.error.RaftError;
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.Queue;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.raft.consensus.Leader;
+import org.branchgraph.raft.consensus.LogEntry;
 
-/**
- * Feeds a leader's proposals to the library. Confined to the member's lane.
- *
- * <p>The library refuses a task when one of its rings is full, and takes the next: a gap. So this
- * never has more tasks unapplied, or applied but not yet on the leader's own disk, than they hold.
- */
+/** What a state machine asks of one term of leadership: entries, and proofs that it still leads. */
 final class Proposals {
-  private static final int TASKS_MAX = Library.RING_SLOTS / 4;
-  private static final int BYTES_MAX = 4 << 20;
-  private static final long DISK_PAUSE_MILLIS = 2;
+  /** A large proposal enters the log bit by bit, so that it is never held there twice over. */
+  private static final int UNSTORED_BYTES_MAX = 4 << 20;
 
-  private final Node node;
-  private final Lane lane;
-  private final EntryLog entries;
-  private final Closure neverBusy;
-  private final Queue<ByteBuffer> waiting = new ArrayDeque<>();
-  private long term;
-  private int tasks;
-  private long bytes;
-  private long appliedIndex;
-  private boolean retryDue;
+  private record Appended(long index, int bytes) {}
 
-  /** Set while proposals are held back; done once none is left in the library. */
-  private @Nullable Promise<Done> drained;
+  private record Proof(long round, Promise<Done> given) {}
 
-  Proposals(Node node, Lane lane, EntryLog entries, Alarm alarm) {
-    this.node = node;
-    this.lane = lane;
-    this.entries = entries;
-    neverBusy =
-        status -> {
-          if (status.getRaftError() == RaftError.EBUSY && node.isLeader(false)) {
-            alarm.failed(new AssertionError("broken invariant: a proposal refused: " + status));
-          }
-        };
+  private final Leader leader;
+  private final Queue<byte[]> waiting = new ArrayDeque<>();
+  private final Queue<Appended> unstored = new ArrayDeque<>();
+  private final Deque<Proof> proofs = new ArrayDeque<>();
+  private Iterator<ByteString> fragments = Collections.emptyIterator();
+  private long unstoredBytes;
+  private boolean paused;
+
+  Proposals(Leader leader) {
+    this.leader = leader;
   }
 
-  /** The term that the state machine was told it leads in, or 0. */
-  long term() {
-    return term;
+  Leader leader() {
+    return leader;
   }
 
-  void startTerm(long leading) {
-    term = leading;
-    waiting.clear();
-    tasks = 0;
-    bytes = 0;
-    drained = null;
+  void add(byte[] proposal) {
+    waiting.add(proposal);
   }
 
-  void stop() {
-    startTerm(0);
+  Promise<Done> prove() {
+    long round = leader.requestRound();
+    if (proofs.isEmpty() || proofs.getLast().round() != round) {
+      proofs.add(new Proof(round, new Promise<>()));
+    }
+    return proofs.getLast().given();
   }
 
-  void propose(long expectedTerm, byte[] entry) {
-    if (term != 0 && expectedTerm == term) {
-      Fragments.cut(entry, waiting::add);
-      submit();
+  /** During a handover, the log must stand still for the successor to catch up. */
+  void setPaused(boolean value) {
+    paused = value;
+  }
+
+  /** Appends as much as there is room for. */
+  void feed() {
+    while (!unstored.isEmpty() && unstored.element().index() <= leader.storedIndex()) {
+      unstoredBytes -= unstored.remove().bytes();
+    }
+    while (unstoredBytes < UNSTORED_BYTES_MAX && (fragments.hasNext() || takeNext())) {
+      ByteString fragment = fragments.next();
+      long index = leader.append(LogEntry.newBuilder().setData(fragment));
+      unstored.add(new Appended(index, fragment.size()));
+      unstoredBytes += fragment.size();
     }
   }
 
-  void committed(long index, int fragmentBytes) {
-    if (term != 0) {
-      appliedIndex = index;
-      tasks--;
-      bytes -= fragmentBytes;
-      submit();
+  void giveProofs() {
+    while (!proofs.isEmpty() && proofs.element().round() <= leader.confirmedRound()) {
+      proofs.remove().given().complete(Done.DONE);
     }
   }
 
-  boolean held() {
-    return drained != null;
+  void end(Failure cause) {
+    proofs.forEach(proof -> proof.given().fail(cause));
   }
 
-  /** Holds further proposals back, until {@link #resume} or the end of the term. */
-  Promise<Done> hold() {
-    Promise<Done> promise = new Promise<>();
-    drained = promise;
-    submit();
-    return promise;
-  }
-
-  void resume(Promise<Done> hold) {
-    if (drained == hold) {
-      drained = null;
-      submit();
-    }
-  }
-
-  private void submit() {
-    if (drained != null) {
-      if (tasks == 0) {
-        drained.complete(Done.DONE);
-      }
-      return;
-    }
-    while (!waiting.isEmpty() && tasks < TASKS_MAX && bytes < BYTES_MAX) {
-      if (appliedIndex - entries.durableIndex() > TASKS_MAX) {
-        retryLater();
-        return;
-      }
-      ByteBuffer fragment = waiting.remove();
-      tasks++;
-      bytes += fragment.remaining();
-      try {
-        node.apply(new Task(fragment, neverBusy, term));
-      } catch (IllegalStateException shuttingDown) {
-        stop();
-      }
-    }
-  }
-
-  private void retryLater() {
-    if (!retryDue) {
-      retryDue = true;
-      lane.schedule(
-          DISK_PAUSE_MILLIS,
-          () -> {
-            retryDue = false;
-            submit();
-          });
-    }
+  private boolean takeNext() {
+    boolean takes = !paused && !waiting.isEmpty();
+    fragments = takes ? Fragments.cut(waiting.remove()) : Collections.emptyIterator();
+    return takes;
   }
 }

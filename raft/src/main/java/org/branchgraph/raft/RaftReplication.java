@@ -1,22 +1,17 @@
 package org.branchgraph.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.Replication;
@@ -25,21 +20,14 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.wal.Wal;
-import org.branchgraph.transport.Transport;
 
 /**
  * A node's Raft groups. Create it before any state machine reads the store, and close it before the
  * lanes, the transport and the store.
  */
 public final class RaftReplication implements Replication, Closeable {
-  /** How long followers wait for news of a commit, and spare ones for entries. */
-  private static final long FLUSH_DELAY_MILLIS = 4;
-
-  private static final long WORKER_IDLE_SECONDS = 10;
-
-  static {
-    Library.configure();
-  }
+  private static final long CHORES_MILLIS = 2 * Driver.TICK_MILLIS;
+  private static final long SEAL_MILLIS = 1000;
 
   /** What the node must act on. At most one call comes, on any thread, and must not wait there. */
   public interface Alarms {
@@ -50,24 +38,22 @@ public final class RaftReplication implements Replication, Closeable {
     void failed(Throwable cause);
   }
 
-  private final Map<Integer, EntryLog> logs = new ConcurrentHashMap<>();
+  private final Map<Integer, EntryLog> logs = new ConcurrentSkipListMap<>();
   private final Map<Integer, GroupMember> members = new ConcurrentHashMap<>();
-  private final AtomicBoolean flushDue = new AtomicBoolean();
-  private final AtomicBoolean preparing = new AtomicBoolean();
-  private final ExecutorService workers;
+  private final List<Driver> drivers = new CopyOnWriteArrayList<>();
+  private final Wires wires;
+  private final Checkpoints.Policy policy;
+  private final Threads syncs;
+  private final Threads workers;
   private final Host host;
-  private final Post post;
-  private final Checkpoints checkpoints;
-  private volatile boolean closed;
 
   /**
    * Recovers the log in the folder, and finishes any snapshot that was being loaded.
    *
    * @throws DamagedLogException if the node must set its data aside
    */
-  public RaftReplication(Path folder, Transport transport, Store store, Alarms alarms)
-      throws IOException {
-    this(folder, transport, store, alarms, policyFor(folder));
+  public RaftReplication(Path folder, Wires wires, Store store, Alarms alarms) throws IOException {
+    this(folder, wires, store, alarms, policyFor(folder));
   }
 
   private static Checkpoints.Policy policyFor(Path folder) throws IOException {
@@ -75,47 +61,34 @@ public final class RaftReplication implements Replication, Closeable {
     return Checkpoints.Policy.forNode(Runtime.getRuntime().maxMemory(), diskBytes);
   }
 
-  RaftReplication(
-      Path folder, Transport transport, Store store, Alarms alarms, Checkpoints.Policy policy)
+  RaftReplication(Path folder, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
       throws IOException {
+    this.wires = wires;
+    this.policy = policy;
     Alarm alarm = new Alarm(alarms);
-    // Each member bounds the work that it hands to these threads.
-    workers =
-        new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            WORKER_IDLE_SECONDS,
-            SECONDS,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().name("raft-worker-", 1).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    syncs = Threads.one("log-sync", alarm);
+    workers = Threads.many("log-worker", alarm);
+    // Loading 128 MiB a second takes most of a core, which a small node's clients would miss.
+    long transferRate = Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
+    Wal wal = new Wal(folder, 2 * policy.segments());
     host =
         new Host(
-            folder,
-            new Wal(folder, 2 * policy.segments()),
-            new Doubts(),
-            store,
-            transport.loop(),
-            task -> workers.execute(alarm.guard(task)),
-            alarm,
-            new Transfers(members.values()));
+            folder, wal, new Doubts(), store, syncs, workers, alarm, new Transfers(transferRate));
     try {
       recover();
     } catch (IOException e) {
-      host.wal().close();
+      wal.close();
       throw e;
     }
-    post = new Post(transport, alarm, members);
-    post.listen();
-    checkpoints = new Checkpoints(host, policy, logs.values(), members);
-    tick();
+    Inbox inbox = new Inbox(members, drivers, wires.pulse(), alarm);
+    List.of(wires.log(), wires.pulse(), wires.bulk()).forEach(wire -> wire.listen(inbox));
   }
 
   private void recover() throws IOException {
     host.wal().recover((position, record) -> log(record.getInt()).replay(position, record));
     for (EntryLog log : logs.values()) {
       log.finishReplay();
-      new Spool(host, log.ledger()).recover();
+      new Spool(host.folder(), host.store(), host.wal(), log.ledger()).recover();
     }
     if (host.wal().seal().isBroken()) {
       host.doubts()
@@ -127,28 +100,22 @@ public final class RaftReplication implements Replication, Closeable {
   public ReplicatedLog open(int group, Member self, Lane lane, StateMachine machine) {
     Invariants.check(!members.containsKey(group), "one member of a group on a node");
     EntryLog entries = log(group);
-    Opening opening = closed ? Opening.BARRED : Opening.of(entries, self, machine, host.alarm());
-    GroupMember member = new GroupMember(host, post, self, entries, lane, machine, this::flushSoon);
+    Opening opening =
+        host.alarm().silenced() ? Opening.BARRED : Opening.of(entries, self, machine, host.alarm());
+    GroupMember member = new GroupMember(self, entries, machine, host, driverOf(lane));
     if (opening == Opening.BARRED) {
-      return new RaftLog(member, lane, () -> {});
+      return new RaftLog(member, () -> {});
     }
     members.put(group, member);
     member.start(opening == Opening.FOUNDED && machine.founders().getFirst().equals(self));
-    return new RaftLog(member, lane, () -> erase(member));
+    return new RaftLog(member, () -> erase(group, lane));
   }
 
   @Override
   public void close() {
-    closed = true;
-    host.transfers().close();
-    members.values().forEach(GroupMember::release);
-    checkpoints.stop();
-    // A leader that stops asks a follower to take over, so the members fall silent only afterwards.
-    members.values().forEach(GroupMember::stop);
-    host.alarm().silence();
-    post.abandonCalls();
-    workers.shutdown();
-    Uninterruptibles.awaitTerminationUninterruptibly(workers);
+    silence();
+    syncs.stop();
+    workers.stop();
     try {
       host.wal().close();
     } catch (IOException e) {
@@ -163,51 +130,64 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   EntryLog log(int group) {
-    return logs.computeIfAbsent(group, unused -> new EntryLog(group, host.wal(), host.alarm()));
+    return logs.computeIfAbsent(
+        group,
+        unused ->
+            new EntryLog(new Ledger(group, host.wal(), System::currentTimeMillis), host.wal()));
   }
 
-  private void erase(GroupMember member) {
-    member.stop();
-    member.silence();
-    member.entries().retire();
-    host.wal().sync(member.entries().ledger().restate());
-    members.remove(member.group());
-    host.doubts().clear(member.group());
+  private void erase(int group, Lane lane) {
+    EntryLog entries = log(group);
+    entries.retire();
+    host.workers().start(lane, () -> host.wal().sync(entries.ledger().restate())).await();
+    members.remove(group);
+    host.transfers().forget(group);
+    host.doubts().clear(group);
   }
 
-  private void flushSoon() {
-    if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
-      later(
-          FLUSH_DELAY_MILLIS,
-          () -> {
-            flushDue.set(false);
-            members.values().forEach(member -> member.followers().flush());
-          });
-    }
-  }
-
-  private void tick() {
-    if (!host.alarm().silenced()) {
-      post.expireCalls();
-      host.doubts().renewIfCleared(host.wal().seal(), members.keySet(), host.workers());
-      members.values().forEach(GroupMember::tick);
-      if (host.wal().lacksSpares() && preparing.compareAndSet(false, true)) {
-        host.workers().execute(this::prepareSpares);
+  /** The first lane to have a member also looks after the log. */
+  private synchronized Driver driverOf(Lane lane) {
+    for (Driver driver : drivers) {
+      if (driver.lane().equals(lane)) {
+        return driver;
       }
-      later(TimerPlugin.onBeat(Library.BEAT_MILLIS), this::tick);
     }
+    Driver driver = new Driver(lane, host, wires);
+    drivers.add(driver);
+    if (drivers.size() == 1) {
+      startChores(lane);
+    }
+    return driver;
   }
 
-  private void prepareSpares() {
-    try {
-      host.wal().prepareSpares();
-      preparing.set(false);
-    } catch (IOException e) {
-      throw new IOError(e);
-    }
+  private void startChores(Lane lane) {
+    Wal wal = host.wal();
+    long startNanos = lane.nanos();
+    repeat(
+        lane, CHORES_MILLIS, new Checkpoints(host, policy, logs.values(), drivers, lane)::runIfDue);
+    repeat(
+        lane,
+        CHORES_MILLIS,
+        () -> {
+          if (wal.lacksSpares()) {
+            host.workers().start(lane, wal::prepareSpares).await();
+          }
+        });
+    repeat(
+        lane,
+        SEAL_MILLIS,
+        () -> {
+          if (host.doubts()
+              .areCleared(members.keySet(), (lane.nanos() - startNanos) / 1_000_000_000)) {
+            host.workers().start(lane, wal.seal()::renew).await();
+          }
+        });
   }
 
-  private void later(long millis, Runnable task) {
-    host.loop().schedule(host.alarm().guard(task), millis, MILLISECONDS);
+  /** At moments when the lane wakes for a tick anyway. */
+  private void repeat(Lane lane, long millis, Runnable chore) {
+    lane.onMultipleOf(
+        millis,
+        () -> lane.start(host.alarm().guard(chore)).onDone(unused -> repeat(lane, millis, chore)));
   }
 }

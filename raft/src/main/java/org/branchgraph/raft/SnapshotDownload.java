@@ -1,149 +1,186 @@
 package org.branchgraph.raft;
 
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.google.protobuf.Message;
-import java.io.IOError;
-import java.io.IOException;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.raft.consensus.Raft;
 import org.branchgraph.raft.format.Chunk;
+import org.branchgraph.raft.format.Envelope;
 import org.branchgraph.raft.format.Fetch;
-import org.branchgraph.transport.Traffic;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls the leader's state into a spool file, a chunk at a time. The store is not touched until all
+ * Pulls a leader's state into a spool file, and then loads it. The store is not touched until all
  * of it is there, so a transfer that breaks off leaves the member as it was.
  */
-final class SnapshotDownload extends SnapshotCopier {
+final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final long CHUNK_TIMEOUT_MILLIS = 60_000;
 
-  private final GroupMember member;
-  private final InstallSnapshotRequest request;
-  private final Member sender;
+  /** The first is made without touching the disk. */
+  private static final long FIRST_CHUNK_MILLIS = 3000;
+
+  private static final long CHUNK_MILLIS = 20_000;
+
+  private final Lane lane;
+  private final Host host;
+  private final Raft raft;
+  private final EntryLog entries;
+  private final StateMachine machine;
+  private final BiConsumer<Member, Envelope.Builder> post;
   private final Spool spool;
-  private Chunk first = Chunk.getDefaultInstance();
-  private volatile CompletableFuture<Message> awaited = new CompletableFuture<>();
-  private volatile boolean cancelled;
+  private final int group;
+  private Promise<Done> running = Promise.of(Done.DONE);
+  private Member sender = Member.getDefaultInstance();
+  private Fetch asked = Fetch.getDefaultInstance();
+  private Promise<Chunk> answer = new Promise<>();
+  private boolean cancelled;
+  private boolean loading;
+  private boolean loaded;
 
-  SnapshotDownload(GroupMember member, InstallSnapshotRequest request) {
-    this.member = member;
-    this.request = request;
-    sender = PeerIds.member(PeerIds.parse(request.getServerId()));
-    spool = new Spool(member.host(), member.entries().ledger());
+  SnapshotDownload(
+      Lane lane,
+      Host host,
+      Raft raft,
+      EntryLog entries,
+      StateMachine machine,
+      BiConsumer<Member, Envelope.Builder> post) {
+    this.lane = lane;
+    this.host = host;
+    this.raft = raft;
+    this.entries = entries;
+    this.machine = machine;
+    this.post = post;
+    group = entries.ledger().group();
+    spool = new Spool(host.folder(), host.store(), host.wal(), entries.ledger());
   }
 
-  /** The work is done by the worker that the library has waiting here. */
-  @Override
-  public void join() {
+  /** While it is, the machine must get no entries. */
+  boolean isLoading() {
+    return loading;
+  }
+
+  /** Whether the machine has a new state, of which {@link #takeLoaded} has not told yet. */
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  boolean takeLoaded() {
+    boolean was = loaded;
+    loaded = false;
+    return was;
+  }
+
+  /** Does nothing while a transfer is under way. */
+  Promise<Done> start(Member leader) {
+    if (!running.isDone()) {
+      return Promise.of(Done.DONE);
+    }
+    sender = leader;
+    running = lane.start(host.alarm().guard(this::transfer));
+    return running;
+  }
+
+  void receive(Chunk chunk) {
+    if (chunk.getAnswers().equals(asked)) {
+      answer.complete(chunk);
+    }
+  }
+
+  void connectionLost(String node) {
+    if (node.equals(sender.getNode())) {
+      answer.fail(UNAVAILABLE.because("the connection broke"));
+    }
+  }
+
+  Promise<Done> cancel() {
+    cancelled = true;
+    connectionLost(sender.getNode());
+    return running;
+  }
+
+  private void transfer() {
     try {
-      first = fetch();
-      if (!member.host().transfers().claim(member, Ranges.decode(first.getRangesList()))) {
-        setError(RaftError.EBUSY, "another replica here holds those keys");
+      Chunk first = fetch(lane.random().nextLong(), 0, FIRST_CHUNK_MILLIS);
+      List<KeyRange> ranges = Ranges.decode(first.getRangesList());
+      if (host.transfers().claim(group, lane, ranges)) {
+        LOG.info("receiving a snapshot of group {} from {}", group, sender.getNode());
+        spool(first);
+        // The state must never go back, or a split could be applied twice.
+        if (!cancelled
+            && first.getAppliedIndex() >= machine.appliedIndex()
+            && raft.beginRestore(first.getPoint(), first.getTerm())) {
+          load(first, ranges);
+        }
+      }
+    } catch (Failure failure) {
+      LOG.info(
+          "no snapshot of group {} from {}: {}", group, sender.getNode(), failure.getMessage());
+    }
+    host.transfers().release(group);
+    host.workers().start(lane, spool::discard).await();
+  }
+
+  private void spool(Chunk first) {
+    for (Chunk chunk = first;
+        ;
+        chunk = fetch(asked.getTransfer(), asked.getNumber() + 1, CHUNK_MILLIS)) {
+      Chunk next = chunk;
+      host.workers().start(lane, () -> spool.append(next)).await();
+      if (chunk.getLast()) {
         return;
       }
-      LOG.info("receiving a snapshot of group {} from {}", member.group(), sender.getNode());
-      spool.write(first, this::fetch);
-    } catch (CancellationException brokenOff) {
-      setError(RaftError.ECANCELED, "the transfer broke off");
-    } catch (IOException e) {
-      LOG.warn("cannot take a snapshot of group {}: {}", member.group(), e.getMessage());
-      setError(RaftError.ECANCELED, "the snapshot could not be spooled");
-    } catch (RuntimeException e) {
-      setError(RaftError.ECANCELED, "the transfer failed");
-      member.host().alarm().failed(e);
     }
   }
 
-  private Chunk fetch() {
-    CompletableFuture<Message> reply = new CompletableFuture<>();
-    awaited = reply;
+  private Chunk fetch(long transfer, int number, long millis) {
+    if (cancelled) {
+      throw UNAVAILABLE.because("the member has stopped");
+    }
+    asked = Fetch.newBuilder().setTransfer(transfer).setNumber(number).build();
+    answer = new Promise<>();
+    post.accept(sender, Envelope.newBuilder().setFetch(asked));
+    Chunk chunk = answer.await(lane.deadline(millis), "a chunk");
+    if (chunk.getRefused()) {
+      throw UNAVAILABLE.because("it has given the transfer up");
+    }
+    return chunk;
+  }
+
+  private void load(Chunk first, List<KeyRange> ranges) {
+    List<KeyRange> replaced = new ArrayList<>(Ranges.heldBy(machine));
+    replaced.addAll(ranges);
+    loading = true;
+    machine.restoring();
+    // A load that is finished after a crash must not land in a store that forgot what came before.
+    host.workers().start(lane, host.store()::flush).await();
+    entries.reset(
+        first.getPoint(),
+        state ->
+            state
+                .setFlushedIndex(first.getAppliedIndex())
+                .addAllReplacing(Ranges.encode(replaced)));
+    Ledger.Receipt receipt = entries.ledger().promise();
+    host.workers().start(lane, () -> host.wal().sync(receipt.position())).await();
+    entries.ledger().synced(receipt);
+    for (int bytes; (bytes = host.workers().submit(lane, spool::loadNext).await()) >= 0; ) {
+      host.transfers().pace(lane, bytes);
+    }
+    loading = false;
     if (!cancelled) {
-      member
-          .post()
-          .call(
-              member,
-              new Post.Route(sender, Traffic.BULK),
-              Envelope.Kind.FETCH,
-              Fetch.newBuilder().setTransfer(request.getUri()).build(),
-              Chunk.parser(),
-              CHUNK_TIMEOUT_MILLIS,
-              reply::complete);
-      if (reply.join() instanceof Chunk chunk) {
-        return chunk;
-      }
-    }
-    throw new CancellationException();
-  }
-
-  @Override
-  public void cancel() {
-    cancelled = true;
-    awaited.cancel(false);
-  }
-
-  @Override
-  public SnapshotReader getReader() {
-    return new Result();
-  }
-
-  @Override
-  public void start() {}
-
-  @Override
-  public void close() {}
-
-  /** Call it once the library has answered the leader, however the transfer went. */
-  void end() {
-    member.host().transfers().release(member);
-    try {
-      spool.discard();
-    } catch (IOException e) {
-      member.host().alarm().failed(e);
-    }
-  }
-
-  /** The whole snapshot, spooled. */
-  final class Result extends SnapshotMark {
-    Result() {
-      super(request.getMeta());
-    }
-
-    /** Replaces the member's state, and returns the index that the new state has reached. Slow. */
-    long install() {
-      List<KeyRange> replaced = new ArrayList<>(member.machine().ask(this::beginRestoring).join());
-      replaced.addAll(Ranges.decode(first.getRangesList()));
-      try {
-        spool.install(load(), first.getAppliedIndex(), replaced);
-      } catch (IOException e) {
-        throw new IOError(e);
-      }
-      // The claim must last until the machine itself says that it holds these ranges.
-      member.machine().ask(this::endRestoring).join();
-      LOG.info(
-          "installed a snapshot of group {} at entry {}", member.group(), first.getAppliedIndex());
-      return first.getAppliedIndex();
-    }
-
-    private List<KeyRange> beginRestoring(StateMachine machine) {
-      List<KeyRange> former = Ranges.heldBy(machine);
-      machine.restoring();
-      return former;
-    }
-
-    private long endRestoring(StateMachine machine) {
       machine.restored();
-      return machine.appliedIndex();
+      loaded = true;
+      raft.endRestore();
+      LOG.info("installed a snapshot of group {} at entry {}", group, first.getPoint().getIndex());
     }
   }
 }

@@ -1,30 +1,28 @@
 package org.branchgraph.raft;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.function.Supplier;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.format.Chunk;
 import org.branchgraph.raft.format.MemberState;
 import org.branchgraph.raft.wal.Disk;
+import org.branchgraph.raft.wal.Wal;
 
 /**
  * A received snapshot on its way into the store: a file of {@code length(4) crc(4) chunk}. The
  * ledger says when loading has begun and when it has ended; after a crash in between, the ranges
- * are cleared and loaded again. All calls are slow.
+ * are cleared and loaded again. All calls are slow, and come one at a time.
  */
 final class Spool {
   private static final int HEADER_BYTES = 8;
@@ -32,108 +30,94 @@ final class Spool {
   /** One large sync at the end would hold up the log's syncs. */
   private static final int UNSYNCED_BYTES_MAX = 8 << 20;
 
-  private final Host host;
-  private final Ledger ledger;
+  private final Path folder;
   private final Path path;
+  private final Store store;
+  private final Wal wal;
+  private final Ledger ledger;
+  private long writtenBytes;
+  private long syncedBytes;
+  private long loadedBytes;
 
-  Spool(Host host, Ledger ledger) {
-    this.host = host;
+  Spool(Path folder, Store store, Wal wal, Ledger ledger) {
+    this.folder = folder;
+    this.store = store;
+    this.wal = wal;
     this.ledger = ledger;
-    path = host.folder().resolve("group-" + ledger.group() + ".snapshot");
+    path = folder.resolve("group-" + ledger.group() + ".snapshot");
   }
 
-  void write(Chunk first, Supplier<Chunk> rest) throws IOException {
-    try (FileChannel file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
-      long synced = 0;
-      for (Chunk chunk = first; append(file, chunk); chunk = rest.get()) {
-        if (file.size() - synced > UNSYNCED_BYTES_MAX) {
-          file.force(false);
-          synced = file.size();
-          requireRoomToLoad(synced);
+  /** Fails, before the disk is full and stops the log, if there is no room to load it as well. */
+  void append(Chunk chunk) {
+    byte[] bytes = chunk.toByteArray();
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(bytes.length).putInt(Disk.checksum(bytes, 0, bytes.length));
+    try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+      Disk.write(file, writtenBytes, header.flip());
+      Disk.write(file, writtenBytes + HEADER_BYTES, ByteBuffer.wrap(bytes));
+      writtenBytes += HEADER_BYTES + bytes.length;
+      if (chunk.getLast()) {
+        file.force(true);
+        Disk.syncFolder(folder);
+      } else if (writtenBytes - syncedBytes > UNSYNCED_BYTES_MAX) {
+        file.force(false);
+        syncedBytes = writtenBytes;
+        if (Files.getFileStore(path).getUsableSpace() < writtenBytes) {
+          throw new IOException("the disk has no room for it twice over; free some space");
         }
       }
-      file.force(true);
+    } catch (IOException e) {
+      throw UNAVAILABLE.because("it cannot be spooled: " + e.getMessage());
     }
-    Disk.syncFolder(host.folder());
   }
 
-  void install(SnapshotMeta mark, long appliedIndex, List<KeyRange> replaced) throws IOException {
-    // A load that is finished after a crash must not land in a store that forgot what came before.
-    host.store().flush();
-    ledger.update(
-        state ->
-            state
-                .setSnapshot(mark.toByteString())
-                .setFlushedIndex(appliedIndex)
-                .addAllReplacing(Ranges.encode(replaced)));
-    ledger.sync(ledger.promise());
-    load();
+  /** Loads one chunk, and returns its size; or -1 once all of them are durably in the store. */
+  int loadNext() throws IOException {
+    if (loadedBytes == 0) {
+      Batch clearing = new Batch();
+      Ranges.decode(ledger.state().getReplacingList()).forEach(clearing::clear);
+      store.write(clearing);
+    }
+    Chunk chunk = read();
+    store.write(rowsOf(chunk));
+    if (!chunk.getLast()) {
+      return chunk.getSerializedSize();
+    }
+    store.flush();
+    wal.sync(ledger.update(MemberState.Builder::clearReplacing).position());
+    return -1;
   }
 
   /** At start: finishes a load that was under way. */
   void recover() throws IOException {
-    if (isLoading()) {
-      load();
+    while (ledger.state().getReplacingCount() > 0) {
+      loadNext();
     }
     discard();
   }
 
   void discard() throws IOException {
-    if (!isLoading()) {
-      Files.deleteIfExists(path);
-    }
+    writtenBytes = 0;
+    syncedBytes = 0;
+    loadedBytes = 0;
+    Files.deleteIfExists(path);
   }
 
-  /** Gives up before the disk is full, which would stop the log and with it the node. */
-  private void requireRoomToLoad(long spooledBytes) throws IOException {
-    if (path.toFile().getUsableSpace() < spooledBytes) {
-      throw new IOException("the disk has no room for it twice over; free some space");
-    }
-  }
-
-  private boolean isLoading() {
-    return ledger.state().getReplacingCount() > 0;
-  }
-
-  private void load() throws IOException {
-    Batch clearing = new Batch();
-    Ranges.decode(ledger.state().getReplacingList()).forEach(clearing::clear);
-    host.store().write(clearing);
+  private Chunk read() throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
-      Chunk chunk;
-      do {
-        chunk = read(file);
-        host.transfers().throttle(chunk.getSerializedSize());
-        host.store().write(rowsOf(chunk));
-      } while (!chunk.getLast());
+      ByteBuffer header = Disk.read(file, loadedBytes, HEADER_BYTES);
+      int length = header.limit() == HEADER_BYTES ? header.getInt() : 0;
+      if (length > 0 && length <= Network.FRAME_BYTES_MAX) {
+        ByteBuffer bytes = Disk.read(file, loadedBytes + HEADER_BYTES, length);
+        if (header.getInt() == Disk.checksum(bytes.array(), 0, bytes.limit())) {
+          loadedBytes += HEADER_BYTES + length;
+          return Chunk.parseFrom(bytes);
+        }
+      }
     } catch (NoSuchFileException e) {
       throw new DamagedLogException(path + " is missing");
     }
-    host.store().flush();
-    ledger.sync(ledger.update(MemberState.Builder::clearReplacing));
-  }
-
-  /** Returns whether more chunks follow. */
-  private static boolean append(FileChannel file, Chunk chunk) throws IOException {
-    byte[] bytes = chunk.toByteArray();
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putInt(bytes.length).putInt(Disk.checksum(bytes, 0, bytes.length));
-    Disk.write(file, file.size(), header.flip());
-    Disk.write(file, file.size(), ByteBuffer.wrap(bytes));
-    return !chunk.getLast();
-  }
-
-  private Chunk read(FileChannel file) throws IOException {
-    ByteBuffer header = Disk.read(file, file.position(), HEADER_BYTES);
-    int length = header.limit() == HEADER_BYTES ? header.getInt() : 0;
-    if (length > 0 && length <= Network.FRAME_BYTES_MAX) {
-      ByteBuffer bytes = Disk.read(file, file.position() + HEADER_BYTES, length);
-      if (header.getInt() == Disk.checksum(bytes.array(), 0, bytes.limit())) {
-        file.position(file.position() + HEADER_BYTES + length);
-        return Chunk.parseFrom(bytes);
-      }
-    }
-    throw new DamagedLogException(path + " is corrupt at byte " + file.position());
+    throw new DamagedLogException(path + " is corrupt at byte " + loadedBytes);
   }
 
   private static Batch rowsOf(Chunk chunk) {

@@ -1,58 +1,73 @@
 package org.branchgraph.raft;
 
-import com.google.common.util.concurrent.RateLimiter;
-import java.util.Collection;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.KeyRange;
 
 /** What a node's snapshot transfers share: a rate, and the right to overwrite part of the store. */
 final class Transfers {
-  /** Loading 128 MiB a second takes most of a core, which a small node's clients would miss. */
-  private static final double BYTES_PER_SECOND =
-      Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
+  private record Holder(Lane lane, StateMachine machine) {}
 
-  private final Collection<GroupMember> members;
-  private final Map<GroupMember, List<KeyRange>> claims = new HashMap<>();
-  private final RateLimiter rate = RateLimiter.create(BYTES_PER_SECOND);
-  private volatile boolean closed;
+  private final long bytesPerSecond;
+  private final Map<Integer, Holder> holders = new ConcurrentSkipListMap<>();
+  private final Map<Integer, List<KeyRange>> claims = new HashMap<>();
+  private long freeAtNanos = Long.MIN_VALUE;
 
-  Transfers(Collection<GroupMember> members) {
-    this.members = members;
+  Transfers(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  void register(int group, Lane lane, StateMachine machine) {
+    holders.put(group, new Holder(lane, machine));
+  }
+
+  void forget(int group) {
+    holders.remove(group);
   }
 
   /** Waits for the turn of so many bytes, read from the store or written to it. */
-  void throttle(int bytes) {
-    if (closed) {
-      throw new CancellationException("the node is stopping");
-    }
-    rate.acquire(Math.max(1, bytes));
+  void pace(Lane lane, int bytes) {
+    lane.sleep(reserve(lane.nanos(), bytes) / 1_000_000);
+  }
+
+  private synchronized long reserve(long nowNanos, int bytes) {
+    long start = Math.max(freeAtNanos, nowNanos);
+    freeAtNanos = start + bytes * 1_000_000_000L / bytesPerSecond;
+    return start - nowNanos;
   }
 
   /**
    * Reserves ranges for an incoming snapshot, unless another member here holds part of them. That
    * is so while this node's copy of a split shard lags: its replay, or its own snapshot, would
-   * overwrite the child's. Slow.
+   * overwrite the child's. Waits.
    */
-  boolean claim(GroupMember claimant, List<KeyRange> ranges) {
-    synchronized (this) {
-      if (claims.values().stream().anyMatch(claimed -> Ranges.overlap(claimed, ranges))) {
+  boolean claim(int group, Lane lane, List<KeyRange> ranges) {
+    if (!tryClaim(group, ranges)) {
+      return false;
+    }
+    for (Holder other : List.copyOf(Maps.filterKeys(holders, each -> each != group).values())) {
+      if (Ranges.overlap(
+          lane.on(other.lane(), () -> Ranges.heldBy(other.machine())).await(), ranges)) {
         return false;
       }
-      claims.put(claimant, ranges);
     }
-    return members.stream()
-        .filter(member -> member != claimant)
-        .noneMatch(member -> Ranges.overlap(member.machine().ask(Ranges::heldBy).join(), ranges));
+    return true;
   }
 
-  synchronized void release(GroupMember claimant) {
-    claims.remove(claimant);
+  private synchronized boolean tryClaim(int group, List<KeyRange> ranges) {
+    boolean free = claims.values().stream().noneMatch(claimed -> Ranges.overlap(claimed, ranges));
+    if (free) {
+      claims.put(group, ranges);
+    }
+    return free;
   }
 
-  void close() {
-    closed = true;
+  synchronized void release(int group) {
+    claims.remove(group);
   }
 }

@@ -2,75 +2,77 @@ package org.branchgraph.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.raft.consensus.LogEntry;
 import org.branchgraph.raft.wal.Wal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The calls that the library makes only when its threads race. */
 class EntryLogTest {
+  private static final List<Member> VOTERS = List.of(MemberNames.member("[::1]:7401", 3));
+
   @TempDir Path folder;
 
   @Test
-  void onlyADroppedEntryHasAStandIn() throws IOException {
-    try (Wal wal = new Wal(folder)) {
-      EntryLog log = recover(wal);
-      log.appendEntries(List.of(entry(1, 1), entry(2, 1), entry(3, 1)));
-      log.truncatePrefix(3);
-
-      assertThat(log.getFirstLogIndex()).isEqualTo(3);
-      assertThat(log.getEntry(1).getId()).isEqualTo(new LogId(1, EntryLog.DROPPED_TERM));
-      assertThat(log.held(1)).isNull();
-      assertThat(log.getEntry(3)).isEqualTo(entry(3, 1));
-      assertThat(log.getEntry(4)).isNull();
-    }
+  void votesTruncationsAndVotersOutlastARestart() throws IOException {
+    live(
+        log -> {
+          log.append(entry(1));
+          log.append(LogEntry.newBuilder().setTerm(1).addAllVoters(VOTERS).build());
+          log.append(
+              LogEntry.newBuilder()
+                  .setTerm(1)
+                  .addVoters(Member.newBuilder().setNode("x:1"))
+                  .build());
+          log.saveVote(2, VOTERS.getFirst());
+          log.truncateAfter(2);
+          log.append(entry(2));
+          log.compact(log.pointAt(1));
+        });
+    live(
+        log -> {
+          assertThat(List.of(log.term(), log.baseIndex(), log.lastIndex()))
+              .containsExactly(2L, 1L, 3L);
+          assertThat(log.vote()).isEqualTo(VOTERS.getFirst());
+          assertThat(List.of(log.termAt(1), log.termAt(2), log.termAt(3)))
+              .containsExactly(1L, 1L, 2L);
+          assertThat(log.votersAt(3)).isEqualTo(VOTERS);
+          assertThat(log.entry(3)).isEqualTo(entry(2));
+        });
   }
 
   @Test
-  void aTermIsDurableWithItsFirstEntry() throws IOException {
+  void aTailThatASnapshotContradictsIsGoneThoughTheCrashCameBeforeItsTruncation()
+      throws IOException {
+    live(
+        log -> {
+          List.of(1, 1, 1).forEach(term -> log.append(entry(term)));
+          log.ledger().update(state -> state.getSnapshotBuilder().setIndex(2).setTerm(5));
+        });
+    for (int start = 0; start < 2; start++) {
+      live(log -> assertThat(List.of(log.lastIndex(), log.termAt(2))).containsExactly(2L, 5L));
+    }
+  }
+
+  private void live(Consumer<EntryLog> life) throws IOException {
     try (Wal wal = new Wal(folder)) {
-      EntryLog log = recover(wal);
-      log.ledger().update(state -> state.setTerm(1).setVote("earlier"));
-      log.appendEntry(entry(1, 1));
-      assertThat(log.ledger().state().getVote()).isEqualTo("earlier");
-      log.appendEntry(entry(2, 2));
-    }
-    try (Wal wal = new Wal(folder)) {
-      var state = recover(wal).ledger().state();
-      assertThat(state.getTerm()).isEqualTo(2);
-      assertThat(state.getVote()).isEmpty();
+      EntryLog log = new EntryLog(new Ledger(1, wal, () -> 0), wal);
+      wal.recover((position, record) -> log.replay(position, record.position(Integer.BYTES)));
+      log.finishReplay();
+      life.accept(log);
+      wal.sync(log.promise().position());
     }
   }
 
-  private static EntryLog recover(Wal wal) throws IOException {
-    EntryLog log = new EntryLog(1, wal, new Alarm(new Unexpected()));
-    wal.recover((position, record) -> log.replay(position, record.position(Integer.BYTES)));
-    log.finishReplay();
-    return log;
-  }
-
-  private static LogEntry entry(long index, long term) {
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    entry.setId(new LogId(index, term));
-    entry.setData(ByteBuffer.wrap(new byte[] {(byte) index}));
-    return entry;
-  }
-
-  private static final class Unexpected implements RaftReplication.Alarms {
-    @Override
-    public void outdated(String evidence) {
-      throw new AssertionError(evidence);
-    }
-
-    @Override
-    public void failed(Throwable cause) {
-      throw new AssertionError(cause);
-    }
+  private static LogEntry entry(long term) {
+    return LogEntry.newBuilder()
+        .setTerm(term)
+        .setData(ByteString.copyFromUtf8("in " + term))
+        .build();
   }
 }

@@ -31,7 +31,7 @@ class SnapshotTest extends ClusterFixture {
     assertThat(behind.logFiles(".snapshot")).isEmpty();
   }
 
-  /** The library believes in the entries, as a thread does that stalls between check and read. */
+  /** It has begun to send them when a checkpoint drops them. */
   @Test
   void aLeaderOutlivesTheLossOfEntriesThatItIsAboutToSendALaggard() throws IOException {
     for (int i = 0; i < 3; i++) {
@@ -42,12 +42,13 @@ class SnapshotTest extends ClusterFixture {
     write(20, 100);
     TestNode leader = leader();
     EntryLog entries = leader.entries(GROUP);
-    entries.truncatePrefix(entries.getLastLogIndex() - 5);
+    leader.store.flush();
+    leader.lane.execute(() -> entries.compact(entries.pointAt(entries.lastIndex() - 5)));
 
     start(nodes.get(2));
     for (int beat = 0; beat < 8; beat++) {
       write(1, 100);
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Library.BEAT_MILLIS));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2 * Driver.TICK_MILLIS));
     }
     assertThat(leader.failure).isNull();
 

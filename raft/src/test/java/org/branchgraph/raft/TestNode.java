@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
 
 /** A node with real sockets and a real log. Stopping it loses what its store has not flushed. */
@@ -53,7 +54,7 @@ final class TestNode implements RaftReplication.Alarms {
   }
 
   Member member(int incarnation) {
-    return PeerIds.member(address, incarnation);
+    return MemberNames.member(address, incarnation);
   }
 
   boolean isUp() {
@@ -65,7 +66,16 @@ final class TestNode implements RaftReplication.Alarms {
     failure = null;
     transport = new Transport(address, certificates);
     try {
-      replication = new RaftReplication(logFolder, transport, store, this, policy);
+      replication =
+          new RaftReplication(
+              logFolder,
+              new Wires(
+                  transport.network(Traffic.LOG),
+                  transport.network(Traffic.PULSE),
+                  transport.network(Traffic.BULK)),
+              store,
+              this,
+              policy);
     } catch (IOException e) {
       transport.close();
       throw e;

@@ -7,10 +7,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.branchgraph.core.node.Host;
 import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.raft.Wires;
 import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Certificates;
 import org.branchgraph.transport.Descriptors;
+import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
 
 /** The threads, sockets and files that one node runs on. */
@@ -29,7 +31,12 @@ record Machinery(Transport transport, RocksStore store, RaftReplication replicat
     int cores = Runtime.getRuntime().availableProcessors();
     Transport transport = new Transport(address.forPeers(), certificates);
     RocksStore store = RocksStore.open(folder.store(), storeBytes, cores, Descriptors.FOR_STORE);
-    var replication = new RaftReplication(folder.log(), transport, store, alarms);
+    Wires wires =
+        new Wires(
+            transport.network(Traffic.LOG),
+            transport.network(Traffic.PULSE),
+            transport.network(Traffic.BULK));
+    var replication = new RaftReplication(folder.log(), wires, store, alarms);
     return new Machinery(transport, store, replication, new Lanes(lanes, cores));
   }
 

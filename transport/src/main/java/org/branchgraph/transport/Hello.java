@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 
 /** The first frame of a connection: {@code version(2) traffic(1) node}. */
 record Hello(Traffic traffic, String node) {
-  static final short WIRE_VERSION = 2;
+  static final short WIRE_VERSION = 3;
   private static final int FIXED_BYTES = 3;
 
   static Hello parse(byte[] frame) throws ProtocolException {

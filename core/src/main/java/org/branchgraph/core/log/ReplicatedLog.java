@@ -17,6 +17,12 @@ public interface ReplicatedLog {
    */
   void propose(long term, byte[] entry);
 
+  /**
+   * Ends once a majority has confirmed, after this call, that this member still leads. It takes a
+   * round of messages and no disk. Fails with {@code WRONG_REPLICA} if the term ends first.
+   */
+  Promise<Done> confirmLead();
+
   /** The voters, as far as this member knows. */
   List<Member> members();
 

@@ -343,6 +343,8 @@ final class Leader {
         child.addAllMembers(replica.log().members());
       }
       log(Upkeep.newBuilder().setSplit(Split.newBuilder().setChild(child)));
+      // The child needs its followers, who learn of a commit with the next entry.
+      proposer.nextEntry();
     } finally {
       splitEnded = null;
       ended.complete(Done.DONE);

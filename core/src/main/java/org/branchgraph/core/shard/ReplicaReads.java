@@ -50,9 +50,9 @@ final class ReplicaReads {
       Leader leader = replica.requireLeader();
       List<Span> turns = new ArrayList<>(0);
       if (request.getConfirm()) {
-        // With the turns taken first, the entry that proves the lead also clears the writes ahead.
+        // With the turns taken first, the writes ahead can end while the lead is being proved.
         takeTurns(leader, request, turns);
-        leader.proposer.nextEntry().await();
+        replica.log().confirmLead().await();
       }
       Contention contention = takeTurns(leader, request, turns);
       if (contention != null) {

@@ -115,6 +115,10 @@ public final class Wal implements Closeable {
     }
   }
 
+  public boolean isDurable(long position) {
+    return position < durableBelow;
+  }
+
   /** The payload of a record whose segment has not been released. */
   public ByteBuffer read(long position) throws IOException {
     if (position >= durableBelow) {

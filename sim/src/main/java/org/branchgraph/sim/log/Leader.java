@@ -1,6 +1,7 @@
 package org.branchgraph.sim.log;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.sim.log.SimLog.ELECTION_MILLIS;
 
 import java.util.ArrayList;
@@ -93,6 +94,21 @@ final class Leader {
     if (!matches && follower.sendAfter < entries.base()) {
       offerSnapshot(from, follower);
     }
+  }
+
+  /** By an empty entry, which proves the same as a round of heartbeats. */
+  Promise<Done> confirm() {
+    append(entries.voters(), null);
+    long index = entries.last();
+    return log.lane.start(
+        () -> {
+          while (log.committed < index || entries.term != term) {
+            if (!log.leads() || entries.term != term) {
+              throw WRONG_REPLICA.because("this member does not lead");
+            }
+            log.lane.sleep(1);
+          }
+        });
   }
 
   List<Member> lagging() {

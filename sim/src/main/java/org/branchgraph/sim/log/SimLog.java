@@ -97,6 +97,11 @@ final class SimLog implements ReplicatedLog {
   }
 
   @Override
+  public Promise<Done> confirmLead() {
+    return asLeader(Leader::confirm);
+  }
+
+  @Override
   public List<Member> members() {
     return entries.voters();
   }

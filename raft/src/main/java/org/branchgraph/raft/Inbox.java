@@ -1,0 +1,49 @@
+package org.branchgraph.raft;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.raft.consensus.Signal;
+import org.branchgraph.raft.format.Envelope;
+import org.branchgraph.raft.format.Packet;
+
+/** Hands what arrives from the peers to the lanes of the members that it is for. */
+record Inbox(
+    Map<Integer, GroupMember> members, Collection<Driver> drivers, Network pulse, Alarm alarm)
+    implements Network.Listener {
+  @Override
+  public void received(String node, byte[] frame) {
+    Map<Driver, List<Runnable>> deliveries = new LinkedHashMap<>(2);
+    Packet.Builder absences = Packet.newBuilder();
+    for (Envelope envelope : Protos.parseShared(Packet.parser(), frame, 0).getEnvelopesList()) {
+      GroupMember member = members.get(envelope.getGroup());
+      if (member != null && member.self().getIncarnation() == envelope.getTo()) {
+        deliveries
+            .computeIfAbsent(member.driver(), unused -> new ArrayList<>())
+            .add(() -> member.receive(node, envelope));
+      } else if (envelope.hasGreeting()) {
+        absences
+            .addEnvelopesBuilder()
+            .setGroup(envelope.getGroup())
+            .setFrom(envelope.getTo())
+            .setTo(envelope.getFrom())
+            .setAbsent(Signal.getDefaultInstance());
+      }
+    }
+    deliveries.forEach((driver, tasks) -> driver.execute(() -> tasks.forEach(Runnable::run)));
+    if (absences.getEnvelopesCount() > 0 && !alarm.silenced()) {
+      pulse.send(node, absences.build().toByteArray());
+    }
+  }
+
+  @Override
+  public void lost(String node) {
+    for (Driver driver : drivers) {
+      driver.execute(() -> driver.members().forEach(member -> member.connectionLost(node)));
+    }
+  }
+}

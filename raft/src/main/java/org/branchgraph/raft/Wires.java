@@ -1,0 +1,22 @@
+package org.branchgraph.raft;
+
+import org.branchgraph.core.net.Network;
+import org.branchgraph.raft.consensus.Message;
+import org.branchgraph.raft.format.Envelope;
+
+/**
+ * Separate connections, so that no kind of message queues behind another.
+ *
+ * @param log for entries and their acknowledgements
+ * @param pulse for heartbeats, votes and vouching
+ * @param bulk for snapshots
+ */
+public record Wires(Network log, Network pulse, Network bulk) {
+  Network carrying(Envelope envelope) {
+    Message message = envelope.getMessage();
+    if (message.hasAppend() || message.hasAppendReply()) {
+      return log;
+    }
+    return envelope.hasFetch() || envelope.hasChunk() ? bulk : pulse;
+  }
+}
