@@ -59,6 +59,11 @@ final class TestLane implements Lane, AutoCloseable {
   }
 
   @Override
+  public long idleNanos() {
+    return nanos();
+  }
+
+  @Override
   public RandomGenerator random() {
     return ThreadLocalRandom.current();
   }

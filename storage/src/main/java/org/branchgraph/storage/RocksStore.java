@@ -44,6 +44,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final java.lang.foreign.Arena offHeap = java.lang.foreign.Arena.ofShared();
   private final ByteCache cache;
   private final Compactor compactor;
+  private final LongSupplier freeBytes;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
   private RocksStore(
@@ -61,6 +62,7 @@ public final class RocksStore implements Store, AutoCloseable {
     }
     positionScans = new PositionScans(db, family(Column.GRAPH), ReadTier.READ_ALL_TIER);
     cachedScans = new PositionScans(db, family(Column.GRAPH), ReadTier.BLOCK_CACHE_TIER);
+    this.freeBytes = freeBytes;
     compactor = new Compactor(db, freeBytes, this::renewScans);
     BatchEncoder encoder = new BatchEncoder(column -> family(column).getID());
     buffer = new WriteBuffer(encoder, tuning.arenaBytes(), this::writeEncoded);
@@ -211,6 +213,11 @@ public final class RocksStore implements Store, AutoCloseable {
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
+  }
+
+  @Override
+  public long freeBytes() {
+    return freeBytes.getAsLong();
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
@@ -38,6 +39,7 @@ record Forks(Gateway gateway) {
             .setForkedAt(point.stamp())
             .setSettledAt(parent.getMirror() ? Math.max(1, point.settledAt()) : point.stamp())
             .build();
+    AtomicInteger tries = new AtomicInteger();
     return Receipts.once(
             gateway,
             request.getRequestId(),
@@ -47,7 +49,7 @@ record Forks(Gateway gateway) {
                 throw UNAVAILABLE.because("the fork took longer than retention; try again");
               }
               Branch mortal = gateway.ages().expireIn(ttl, fork.toBuilder()).build();
-              return add(update, mortal, request.getNamesList());
+              return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
             })
         .getBranchesList();
   }
@@ -80,10 +82,12 @@ record Forks(Gateway gateway) {
     return asked;
   }
 
-  private Receipt.Builder add(Catalog.Update update, Branch fork, List<String> names) {
+  private Receipt.Builder add(
+      Catalog.Update update, Branch fork, List<String> names, int conflicts) {
     requireKept(update, fork.getParent(), fork.getForkedAt());
     List<Integer> ids =
-        Layers.choose(update, gateway.lane().random(), fork.getParent(), names.size());
+        new Packing(update, gateway.lane().random(), gateway.clock().now())
+            .choose(fork.getParent(), names.size(), conflicts);
     for (int i = 0; i < ids.size(); i++) {
       Names.requireFree(update, names.get(i));
       update.put(fork.toBuilder().setId(ids.get(i)).setName(names.get(i)));

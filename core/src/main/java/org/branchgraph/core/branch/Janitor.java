@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -19,7 +20,8 @@ import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.transaction.Gateway;
 
 /**
- * The cluster's chores on branches: expiry, shards not yet told of a deletion, and old receipts.
+ * The cluster's chores on branches: expiry, shards not yet told of a deletion, old receipts and
+ * quotas.
  */
 public final class Janitor {
   private static final long PERIOD_MILLIS = 1000;
@@ -44,6 +46,7 @@ public final class Janitor {
     duties.every(PERIOD_MILLIS, this::expire);
     duties.every(PERIOD_MILLIS, this::tellShards);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardReceipts);
+    duties.every(RECEIPTS_PERIOD_MILLIS, this::discardQuotas);
   }
 
   private void expire() {
@@ -97,6 +100,20 @@ public final class Janitor {
     inBatches(
         Maps.filterValues(receipts, receipt -> receipt.getIssuedAt() < oldest).keySet(),
         (update, key) -> update.remove(Receipts.TABLE, key));
+  }
+
+  private void discardQuotas() {
+    long now = gateway.clock().now();
+    CatalogView view = catalog.view();
+    Map<String, Quota> quotas = view.rows(Packing.QUOTAS, "");
+    inBatches(
+        Maps.filterValues(quotas, quota -> !Packing.isHeld(view, quota, now)).entrySet(),
+        (update, seen) -> {
+          // Unguarded, or churning forks would keep it from ending. A lost quota costs little.
+          if (seen.getValue().equals(update.unguarded().get(Packing.QUOTAS, seen.getKey()))) {
+            update.remove(Packing.QUOTAS, seen.getKey());
+          }
+        });
   }
 
   private <T> void inBatches(Iterable<T> items, BiConsumer<Catalog.Update, T> change) {

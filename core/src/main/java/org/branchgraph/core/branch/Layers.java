@@ -29,7 +29,7 @@ public final class Layers {
 
   private static final int DRAWS_IN_ERA = 8;
 
-  private record Room(Shard shard, int fromId, int toId, int branches) {
+  record Room(Shard shard, int fromId, int toId, int branches) {
     static Room of(CatalogView view, Shard shard) {
       int fromId = Keys.layerAt(shard.getFrom() - 1) + 1;
       int toId = Keys.layerAt(shard.getTo());
@@ -48,11 +48,22 @@ public final class Layers {
     return choose(update, random, parent, 1).getFirst();
   }
 
-  /**
-   * Many are dealt out evenly. A single one stays with its parent, so a chain is read in one place.
-   */
   public static List<Integer> choose(
       Catalog.Update update, RandomGenerator random, int parent, int count) {
+    Set<Integer> ids = new LinkedHashSet<>();
+    deal(update, random, parent, count, ids);
+    return List.copyOf(ids);
+  }
+
+  /**
+   * Adds ids until there are so many. Many are dealt out evenly. A single one stays with its
+   * parent, so a chain is read in one place.
+   */
+  static void deal(
+      Catalog.Update update, RandomGenerator random, int parent, int count, Set<Integer> ids) {
+    if (ids.size() == count) {
+      return;
+    }
     CatalogView view = update.unguarded();
     List<Room> rooms = emptiestOfSome(view, random, count);
     if (count == 1 && parent != 0) {
@@ -61,16 +72,21 @@ public final class Layers {
         rooms = List.of(home);
       }
     }
-    // Guarded, since a shard that has been closed may be dropped.
-    rooms.stream().limit(count).forEach(room -> update.shard(room.shard().getId()));
-    Set<Integer> ids = new LinkedHashSet<>();
-    int misses = 0;
-    while (ids.size() < count) {
-      Room room = rooms.get(ids.size() % rooms.size());
-      int id = draw(view, random, room, misses < DRAWS_IN_ERA);
-      misses = update.branch(id) == null && ids.add(id) ? 0 : misses + 1;
+    for (int i = 0; ids.size() < count; i++) {
+      add(update, random, rooms.get(i % rooms.size()), ids);
     }
-    return List.copyOf(ids);
+  }
+
+  /** Adds an unused id of the room, and returns it. */
+  static int add(Catalog.Update update, RandomGenerator random, Room room, Set<Integer> ids) {
+    // Guarded, since a shard that has been closed may be dropped.
+    var unused = update.shard(room.shard().getId());
+    for (int misses = 0; ; misses++) {
+      int id = draw(update.unguarded(), random, room, misses < DRAWS_IN_ERA);
+      if (update.branch(id) == null && ids.add(id)) {
+        return id;
+      }
+    }
   }
 
   /**
@@ -86,6 +102,7 @@ public final class Layers {
   private static List<Room> emptiestOfSome(CatalogView view, RandomGenerator random, int count) {
     List<Shard> shards = new ArrayList<>(view.shards());
     Collections.shuffle(shards, random);
+    shards.sort(Comparator.comparing(Shard::getCrowded));
     List<Room> rooms =
         shards.stream()
             .map(shard -> Room.of(view, shard))

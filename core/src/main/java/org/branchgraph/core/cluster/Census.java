@@ -75,6 +75,16 @@ final class Census {
       return reports.values().stream().mapToDouble(ReplicaReport::getReadsPerSecond).sum();
     }
 
+    /** Whether so few requests come that nobody minds where it is. */
+    boolean isIdle() {
+      return commitsPerSecond() + readsPerSecond() < IDLE_REQUESTS;
+    }
+
+    /** Whether it is a shard of forks at work, which is cheapest where it has been packed. */
+    boolean isPacked() {
+      return Ranges.holdsForks(row) && commitsPerSecond() >= IDLE_REQUESTS;
+    }
+
     long bytes() {
       return reports.values().stream().mapToLong(ReplicaReport::getBytes).max().orElse(0);
     }
@@ -86,6 +96,8 @@ final class Census {
 
   /** Requests a second that a node leads, from which a cold one would keep clients waiting. */
   static final double BUSY_REQUESTS = 200;
+
+  private static final double IDLE_REQUESTS = 30;
 
   final CatalogView view;
   final Rules rules;
@@ -137,6 +149,10 @@ final class Census {
 
   Collection<Group> groups() {
     return groups.values();
+  }
+
+  @Nullable Group group(int id) {
+    return groups.get(id);
   }
 
   Collection<NodeRow> nodes() {

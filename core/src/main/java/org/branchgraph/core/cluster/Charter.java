@@ -1,9 +1,13 @@
 package org.branchgraph.core.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -14,6 +18,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Stamps;
 
 /** Draws up a new cluster's catalog: its nodes, its shards and {@code main}. */
@@ -26,17 +31,31 @@ public final class Charter {
   /** A fork calls every shard of its parent, so main gets more only as its size or load demands. */
   private static final int MAIN_SHARDS_MAX = 256;
 
-  private final List<NodeRow> nodes;
+  private final List<NodeRow> founders;
+  private final List<List<NodeRow>> copysets;
   private final Rules rules;
   private final long stamp;
-  private final int[] replicas;
+
+  /** The founders, set by set. */
+  private final List<NodeRow> nodes = new ArrayList<>();
+
+  private final Map<NodeRow, List<NodeRow>> setOf = new HashMap<>();
+  private final Multiset<NodeRow> replicas = HashMultiset.create();
   private int shards;
 
   Charter(List<NodeRow> founders, Rules rules, long stamp) {
-    nodes = founders;
+    this.founders = founders;
     this.rules = rules;
     this.stamp = stamp;
-    replicas = new int[nodes.size()];
+    copysets = Copysets.ofFounders(founders, rules.getReplicas());
+    for (int i = 0; i < copysets.size(); i++) {
+      List<NodeRow> set = new ArrayList<>(copysets.get(i));
+      set.sort(Comparator.comparingInt(founders::indexOf));
+      // Or the nodes that get the first forks of their sets would share a few hosts.
+      Collections.rotate(set, i);
+      nodes.addAll(set);
+      set.forEach(node -> setOf.put(node, set));
+    }
   }
 
   void write(Catalog.Update update, long clusterId) {
@@ -51,17 +70,26 @@ public final class Charter {
               .setFirstIncarnation(FIRST_INCARNATION)
               .setLastIncarnation(FIRST_INCARNATION));
     }
+    Copysets.record(update, copysets);
     Ages.beat(update, stamp);
     update.put(Branch.newBuilder().setId(MAIN_ID).setName(MAIN));
 
     int mainShards = orElse(rules.getMainShards(), Math.min(nodes.size(), MAIN_SHARDS_MAX));
     int forkShards = orElse(rules.getForkShards(), nodes.size());
-    cut(update, MAIN_ID, MAIN_ID + 1, mainShards, 1);
-    cut(update, MAIN_ID + 1, Integer.MAX_VALUE, forkShards, Keys.firstPosition(1));
+    cut(update, MAIN_ID, MAIN_ID + 1, mainShards, 1, nodes);
+    // Forks fill the first shards first, and the first node leads the catalog.
+    cut(
+        update,
+        MAIN_ID + 1,
+        Integer.MAX_VALUE,
+        forkShards,
+        Keys.firstPosition(1),
+        nodes.reversed());
     Figure.LAST_SHARD_ID.set(update, shards);
     int size = Groups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
     // Far apart, since hosts with neighbouring names are often cut off together.
-    List<Member> catalog = place(0, size, Spread.of(nodes, size), nodes.size() / size);
+    List<Member> catalog =
+        place(founders.getFirst(), founders, size, Spread.of(nodes, size), nodes.size() / size);
     Groups.put(update, Shard.newBuilder().addAllMembers(catalog));
   }
 
@@ -70,19 +98,24 @@ public final class Charter {
   }
 
   /** Cuts the layers into equal shards, at multiples of the grain, whose leaders take turns. */
-  private void cut(Catalog.Update update, int fromLayer, int toLayer, int count, long grain) {
+  private void cut(
+      Catalog.Update update,
+      int fromLayer,
+      int toLayer,
+      int count,
+      long grain,
+      List<NodeRow> order) {
     long from = Keys.firstPosition(fromLayer);
     long to = Keys.firstPosition(toLayer);
     long width = (to - from) / count / grain * grain;
     Spread spread = Spread.of(nodes, rules.getReplicas());
     // A node that leads several gets consecutive ids, and so leads them on different lanes.
-    int[] leaders =
-        IntStream.range(0, count)
-            .map(i -> (shards + i * nodes.size() / count) % nodes.size())
-            .toArray();
-    Arrays.stream(leaders).forEach(leader -> replicas[leader]++);
+    List<NodeRow> leaders =
+        IntStream.range(0, count).mapToObj(i -> order.get(i * order.size() / count)).toList();
+    replicas.addAll(leaders);
     for (int i = 0; i < count; i++) {
-      List<Member> members = place(leaders[i], rules.getReplicas(), spread, 0);
+      List<NodeRow> set = Invariants.present(setOf.get(leaders.get(i)), "a founder's set");
+      List<Member> members = place(leaders.get(i), set, rules.getReplicas(), spread, 0);
       Groups.put(
           update,
           Shard.newBuilder()
@@ -95,16 +128,21 @@ public final class Charter {
   }
 
   /** The search for each follower starts a stride further from the leader. */
-  private List<Member> place(int leader, int size, Spread spread, int stride) {
-    List<NodeRow> chosen = new ArrayList<>(List.of(nodes.get(leader)));
+  private List<Member> place(
+      NodeRow leader, List<NodeRow> among, int size, Spread spread, int stride) {
+    List<NodeRow> chosen = new ArrayList<>(List.of(leader));
     while (chosen.size() < size) {
-      int from = leader + chosen.size() * stride;
-      int follower = leastUsed(from, node -> spread.allows(node, chosen));
-      if (follower < 0) {
-        follower = leastUsed(from, node -> !chosen.contains(node));
-      }
-      replicas[follower]++;
-      chosen.add(nodes.get(follower));
+      int from = among.indexOf(leader) + chosen.size() * stride;
+      NodeRow follower =
+          IntStream.range(from, from + among.size())
+              .mapToObj(i -> among.get(i % among.size()))
+              .filter(node -> !chosen.contains(node))
+              .min(
+                  Comparator.<NodeRow, Boolean>comparing(node -> !spread.allows(node, chosen))
+                      .thenComparingInt(replicas::count))
+              .orElseThrow();
+      replicas.add(follower);
+      chosen.add(follower);
     }
     return chosen.stream()
         .map(
@@ -114,17 +152,5 @@ public final class Charter {
                     .setIncarnation(FIRST_INCARNATION)
                     .build())
         .toList();
-  }
-
-  /** Of equals, the first from this place on; -1 if none is eligible. */
-  private int leastUsed(int from, Predicate<NodeRow> eligible) {
-    int best = -1;
-    for (int step = 0; step < nodes.size(); step++) {
-      int i = (from + step) % nodes.size();
-      if ((best < 0 || replicas[i] < replicas[best]) && eligible.test(nodes.get(i))) {
-        best = i;
-      }
-    }
-    return best;
   }
 }

@@ -66,7 +66,7 @@ public final class Membership {
     this.exchange = exchange;
     Rpc rpc = parts.rpc();
     lane = rpc.lane();
-    self = describe(parts);
+    self = describe(parts, Math.max(1, exchange.endpoints().size() - 1));
     rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 4);
     catalogSite = new CatalogSite(rpc, parts.catalog());
     attend(catalogSite);
@@ -82,7 +82,7 @@ public final class Membership {
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
   }
 
-  private static NodeRow describe(NodeParts parts) {
+  private static NodeRow describe(NodeParts parts, int shardLanes) {
     NodeSettings settings = parts.settings();
     return NodeRow.newBuilder()
         .setAddress(parts.rpc().self())
@@ -90,6 +90,7 @@ public final class Membership {
         .setClientAddress(settings.clientAddress())
         .setHost(settings.host())
         .setZone(settings.zone())
+        .setShardLanes(shardLanes)
         .setDisk(new NodeState(parts.store()).disk(parts.rpc().lane().random()))
         .build();
   }
@@ -209,6 +210,7 @@ public final class Membership {
             .setAddress(self.getAddress())
             .setDisk(self.getDisk())
             .setDraining(draining)
+            .setDiskFreeBytes(parts.store().freeBytes())
             .setTimings(timings.get())
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
     Deadline patience = lane.deadline(SITE_MILLIS);
@@ -225,6 +227,9 @@ public final class Membership {
         }
       }
     }
+    reports
+        .subList(reports.size() - self.getShardLanes(), reports.size())
+        .forEach(site -> report.addLanesBusy(site.busy()));
     warming.hear(request.getPace());
     warming.stopIfBusy(report);
     return report.setWarming(warming.isUnderWay()).build();

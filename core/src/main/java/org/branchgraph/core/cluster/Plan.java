@@ -1,6 +1,7 @@
 package org.branchgraph.core.cluster;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.log.Member;
@@ -37,6 +39,8 @@ final class Plan {
   private final boolean busy;
   private final List<NodeRow> staying;
   private final Map<String, Seat> seats = new LinkedHashMap<>();
+  private final List<Copyset> copysets = new ArrayList<>();
+  private final Map<Integer, Copyset> homes = new HashMap<>();
   private final Map<Integer, Spread> spreads = new HashMap<>();
   private final Set<Integer> decided = new HashSet<>();
   private final List<Step> steps = new ArrayList<>();
@@ -50,20 +54,72 @@ final class Plan {
     staying = Roster.staying(census.view);
     for (NodeRow node : census.nodes()) {
       String address = node.getAddress();
-      seats.put(
-          address, new Seat(node, census.report(address), busy && returning.contains(address)));
+      seats.put(address, new Seat(node, census, busy && returning.contains(address)));
     }
+    formCopysets();
     for (Census.Group group : census.groups()) {
       for (Member member : group.row.getMembersList()) {
         seat(member).groups.add(group);
         carry(seat(member), group, member, 1);
       }
+      group.row.getMembersList().stream()
+          .map(this::seat)
+          .filter(seat -> seat.copyset != null)
+          .findFirst()
+          .ifPresent(seat -> settle(group, seat));
       Change change = group.change;
       if (change != null && change.hasJoining()) {
         noteCopy(
             group, change.hasLeaving() ? change.getLeaving() : null, seat(change.getJoining()));
       }
     }
+  }
+
+  private void formCopysets() {
+    List<List<NodeRow>> sets = Copysets.of(census.view);
+    for (List<NodeRow> set : sets) {
+      Copyset copyset = new Copyset(set.stream().map(this::seat).toList(), census.rules);
+      copyset.seats.forEach(seat -> seat.copyset = copyset);
+      copysets.add(copyset);
+    }
+    if (!Copysets.areRecorded(census.view, sets)) {
+      steps.add(
+          new Step(
+              "Grouping the nodes in %d copysets".formatted(sets.size()),
+              view -> true,
+              update -> Copysets.record(update, sets)));
+    }
+  }
+
+  /** Makes the node's copyset the shard's home. The catalog has none: it is better spread wide. */
+  private void settle(Census.Group group, Seat seat) {
+    if (group.id() != CatalogMachine.GROUP && seat.copyset != null) {
+      Copyset former = homes.put(group.id(), seat.copyset);
+      if (former != null) {
+        former.shards.remove(group);
+      }
+      seat.copyset.shards.add(group);
+    }
+  }
+
+  List<Copyset> copysets() {
+    return copysets;
+  }
+
+  /**
+   * The copyset that the shard belongs in: its preferred leader's. So to move a shard to another
+   * set is to move that replica, and the others follow.
+   */
+  @Nullable Copyset home(Census.Group group) {
+    return homes.get(group.id());
+  }
+
+  boolean isAtHome(Census.Group group, Seat seat) {
+    return home(group) == null || Objects.equals(home(group), seat.copyset);
+  }
+
+  private Seat seat(NodeRow node) {
+    return Invariants.present(seats.get(node.getAddress()), "a seat");
   }
 
   Seat seat(Member member) {
@@ -109,14 +165,8 @@ final class Plan {
     return staying.size();
   }
 
-  /** With no member, of a new follower. */
-  double weight(Census.Group group, @Nullable Member member) {
-    boolean leads = group.row.getMembers(0).equals(member);
-    return Seat.ofReplica(group, census.rules) + (leads ? Seat.ofLeading(group) : 0);
-  }
-
-  boolean isIdle(Census.Group group) {
-    return Seat.isIdle(group, census.rules);
+  double weight(Census.Group group) {
+    return Seat.weightOf(group, census.rules);
   }
 
   /** Whether the group has a leader to carry out a change, and none yet to carry out. */
@@ -131,22 +181,45 @@ final class Plan {
     return seat -> spread.allows(seat.node, others);
   }
 
-  /**
-   * The lightest node that can take the member's place now, if the leader can send a copy. One that
-   * is warming up comes last.
-   */
+  /** A node for a replica that must have one: in the shard's copyset, if any there will do. */
   @Nullable Seat target(Census.Group group, @Nullable Member leaving, boolean urgent) {
+    List<Seat> fit =
+        seats.values().stream()
+            .filter(seat -> seat.available && isAtHome(group, seat))
+            .filter(seat -> seat.hasDiskFor(group.bytes()) && !seat.groups.contains(group))
+            .filter(suits(group, leaving))
+            .toList();
+    return target(group, leaving, urgent, fit.isEmpty() ? seats.values() : fit);
+  }
+
+  /**
+   * The lightest of these nodes that can take the member's place now, if the leader can send a
+   * copy. Those that are short of disk, or warming up, come last.
+   */
+  @Nullable Seat target(
+      Census.Group group, @Nullable Member leaving, boolean urgent, Collection<Seat> among) {
     if (!sender(group).canSend() || !(urgent || isCalm(sender(group)))) {
       return null;
     }
-    return seats.values().stream()
+    return among.stream()
         .filter(seat -> seat.canReceive() && (leaving == null || !seat.equals(seat(leaving))))
         .filter(seat -> urgent || isCalm(seat))
         .filter(suits(group, leaving))
         .min(
-            Comparator.<Seat, Boolean>comparing(seat -> !seat.ready)
+            Comparator.<Seat, Boolean>comparing(seat -> !seat.hasDiskFor(group.bytes()))
+                .thenComparing(seat -> !seat.ready)
                 .thenComparingDouble(seat -> seat.weight))
         .orElse(null);
+  }
+
+  /** Begins to move the shard to another copyset, if that can be done now. */
+  boolean rehome(Census.Group group, Copyset to, boolean urgent, String reason) {
+    Member first = group.row.getMembers(0);
+    Seat seat = target(group, first, urgent, to.seats);
+    if (seat != null) {
+      move(group, first, seat, reason);
+    }
+    return seat != null;
   }
 
   Seat sender(Census.Group group) {
@@ -173,22 +246,32 @@ final class Plan {
     if (leaving != null) {
       seat(leaving).leaving++;
       carry(seat(leaving), group, leaving, -1);
+      LaneLoads from = seat(leaving).lanes;
+      boolean leads = group.row.getMembers(0).equals(leaving);
+      shift(group, from, to.lanes, from.following(group) + (leads ? from.leading(group) : 0));
+      if (leads) {
+        settle(group, to);
+      }
     }
+  }
+
+  private static void shift(Census.Group group, LaneLoads from, LaneLoads to, double share) {
+    from.add(group.id(), -share);
+    to.add(group.id(), share);
   }
 
   /** Adds the member's part to the seat, or with a count of -1 takes it off. */
   private void carry(Seat seat, Census.Group group, @Nullable Member member, int count) {
-    seat.weight += count * weight(group, member);
-    seat.replicas += count;
+    seat.weight += count * weight(group);
+    seat.bytes += count * group.bytes();
     seat.leaders += group.row.getMembers(0).equals(member) ? count : 0;
   }
 
   void prefer(Census.Group group, Member leader) {
     Seat former = seat(group.row.getMembers(0));
-    former.weight -= Seat.ofLeading(group);
+    shift(group, former.lanes, seat(leader).lanes, former.lanes.leading(group));
     former.leaders--;
     stir(former, seat(leader));
-    seat(leader).weight += Seat.ofLeading(group);
     seat(leader).leaders++;
     decide(
         group,
@@ -196,27 +279,29 @@ final class Plan {
         update -> Groups.put(update, Groups.preferring(group.row, leader)));
   }
 
-  /** Of the members that could lead now, the one whose node carries least. */
-  Member lightest(Census.Group group) {
+  /** The nodes that could lead the group now, without changing its home. */
+  Stream<Seat> successors(Census.Group group) {
     List<Member> behind = group.behind();
     return group.row.getMembersList().stream()
-        .filter(member -> seat(member).ready && !behind.contains(member))
-        .min(Comparator.comparingDouble(member -> seat(member).weight))
-        .orElse(group.row.getMembers(0));
+        .filter(member -> !behind.contains(member))
+        .map(this::seat)
+        .filter(seat -> seat.ready && isAtHome(group, seat));
   }
 
   /**
-   * The lightest member leads the new shard from its birth. Does nothing if the position is not
-   * inside the shard: its report may be older than its row.
+   * The node leads the new shard from its birth, on its idlest lane. Does nothing if the position
+   * is not inside the shard: its report may be older than its row.
    */
-  void split(Census.Group group, long position, String reason) {
+  void split(Census.Group group, long position, Seat to, String reason) {
     boolean inside = position > group.row.getFrom() && position < group.row.getTo();
-    int child = inside ? shardIds.next() : 0;
+    int lane = to.lanes.idlest();
+    int child = inside ? shardIds.next(id -> group.isIdle() || to.lanes.laneOf(id) == lane) : 0;
     if (child != 0) {
-      Member leader = lightest(group);
-      stir(sender(group), seat(leader));
-      seat(group.row.getMembers(0)).weight -= Seat.ofLeading(group) / 2;
-      seat(leader).weight += Seat.ofLeading(group) / 2;
+      Member leader = to.memberOf(group);
+      stir(sender(group), to);
+      double half = sender(group).lanes.leading(group) / 2;
+      sender(group).lanes.add(group.id(), -half);
+      to.lanes.add(child, half);
       decide(
           group,
           "Splitting shard " + group.id() + ": " + reason,
@@ -225,7 +310,7 @@ final class Plan {
   }
 
   void setAbsent(NodeRow node, boolean absent) {
-    Invariants.present(seats.get(node.getAddress()), "a seat").rowChanged = true;
+    seat(node).rowChanged = true;
     steps.add(
         new Step(
             (absent ? "Going on without node " : "Welcoming back node ") + node.getName(),

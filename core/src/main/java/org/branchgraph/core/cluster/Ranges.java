@@ -1,11 +1,10 @@
 package org.branchgraph.core.cluster;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
@@ -14,12 +13,14 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Stamps;
 
 /**
- * Splits shards that have grown large, and keeps the number of shards from growing with the nights.
- * Shards are never merged: a surplus one takes no new branches, and is dropped when its last has
- * gone. The ids in its range are given up, which costs little since the narrowest goes first.
+ * Splits shards that have grown large, gives every copyset a shard for new forks, and keeps the
+ * number of shards from growing with the nights. Shards are never merged: a surplus one takes no
+ * new branches, and is dropped when its last has gone. The ids in its range are given up, which
+ * costs little since the narrowest goes first.
  */
 final class Ranges {
   private static final int OPEN_SHARDS_PER_NODE = 2;
+  private static final int LAYERS_TO_DIVIDE_MIN = 1 << 16;
 
   /** A commit's outcome is looked up in the shard that it was made in, for an hour at least. */
   private static final long PARENT_NEEDED = 2 * 3600 * Stamps.SECOND;
@@ -32,29 +33,90 @@ final class Ranges {
             .filter(shard -> shard.getBornAt() > now - PARENT_NEEDED)
             .map(Shard::getParent)
             .collect(Collectors.toSet());
-    List<Census.Group> open = new ArrayList<>();
     for (Census.Group group : census.groups()) {
       Shard shard = group.row;
       if (group.id() == CatalogMachine.GROUP || !plan.isFree(group)) {
         continue;
       }
-      // Without a whole layer it can take no branch, so it need not be closed first.
-      boolean closed = shard.getClosed() || wholeLayers(shard) <= 0;
-      if (closed && isEmpty(census.view, shard) && !parents.contains(shard.getId())) {
+      if (takesNoBranch(shard) && isEmpty(census.view, shard) && !parents.contains(shard.getId())) {
         plan.decide(
             group,
             "Dropping the empty shard " + shard.getId(),
             update -> update.remove(Table.SHARDS, Integer.toString(shard.getId())));
       } else if (group.isWhole() && group.leading().getSizeSplit() != 0) {
-        plan.split(group, group.leading().getSizeSplit(), "it has grown large");
-      } else if (!closed && shard.getFrom() >= Keys.firstPosition(Charter.MAIN_ID + 1)) {
-        open.add(group);
+        plan.split(group, group.leading().getSizeSplit(), plan.sender(group), "it has grown large");
       }
     }
-    int wanted = Math.max(census.rules.getForkShards(), OPEN_SHARDS_PER_NODE * plan.size());
-    if (open.size() > wanted) {
-      close(plan, Collections.min(open, Comparator.comparingInt(each -> wholeLayers(each.row))));
+    closeSurplus(census, plan);
+    if (!plan.isRepairing()) {
+      supplyCopysets(plan);
     }
+  }
+
+  static boolean holdsForks(Shard shard) {
+    return shard.getFrom() >= Keys.firstPosition(Charter.MAIN_ID + 1);
+  }
+
+  /** Whether new forks may start on it. */
+  static boolean isOpen(Shard shard) {
+    return holdsForks(shard) && !takesNoBranch(shard);
+  }
+
+  /** Without a whole layer it can take none, so it need not be closed first. */
+  private static boolean takesNoBranch(Shard shard) {
+    return shard.getClosed() || wholeLayers(shard) <= 0;
+  }
+
+  /** The open shards of the copysets that have several. */
+  private static Stream<Census.Group> spare(Plan plan) {
+    return plan.copysets().stream()
+        .map(Copyset::openShards)
+        .filter(open -> open.size() > 1)
+        .flatMap(List::stream);
+  }
+
+  private static void closeSurplus(Census census, Plan plan) {
+    long open = census.view.shards().stream().filter(Ranges::isOpen).count();
+    if (open > Math.max(census.rules.getForkShards(), OPEN_SHARDS_PER_NODE * plan.size())) {
+      spare(plan)
+          .filter(plan::isFree)
+          .min(Comparator.comparingInt(each -> wholeLayers(each.row)))
+          .ifPresent(group -> close(plan, group));
+    }
+  }
+
+  /** A cluster that has grown must be ready for a night that needs its new nodes at once. */
+  private static void supplyCopysets(Plan plan) {
+    List<Copyset> lacking =
+        plan.copysets().stream()
+            .filter(set -> set.openShards().isEmpty() && set.canTake(0))
+            .toList();
+    for (Copyset set : lacking) {
+      spare(plan)
+          .filter(group -> isMovable(plan, group))
+          .min(Comparator.comparingLong(Census.Group::bytes))
+          .ifPresent(group -> plan.rehome(group, set, false, "its nodes have no shard for forks"));
+    }
+    List<Census.Group> open =
+        plan.copysets().stream().flatMap(set -> set.openShards().stream()).toList();
+    if (open.size() < plan.copysets().size()
+        && open.stream().allMatch(group -> group.change == null)) {
+      open.stream()
+          .filter(group -> isMovable(plan, group) && wholeLayers(group.row) >= LAYERS_TO_DIVIDE_MIN)
+          .sorted(Comparator.comparingInt(group -> -wholeLayers(group.row)))
+          .limit(plan.copysets().size() - open.size())
+          .forEach(
+              group ->
+                  plan.split(
+                      group,
+                      SplitPoints.middle(group.row),
+                      plan.sender(group),
+                      "the cluster has grown"));
+    }
+  }
+
+  private static boolean isMovable(Plan plan, Census.Group group) {
+    return plan.isFree(group) && group.isWhole() && !group.isPacked();
   }
 
   private static void close(Plan plan, Census.Group group) {

@@ -3,20 +3,19 @@ package org.branchgraph.core.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What one node carries once the changes begun are done. Work and data are weighed in one unit,
- * roughly a commit a second; idle replicas weigh something too, so that they spread by number.
- */
+/** What one node carries once the changes begun are done. */
 final class Seat {
-  private static final double IDLE = 30;
-  private static final double FULL_SHARD = 300;
-  private static final double FOLLOWER_SHARE_OF_COMMIT = 0.3;
-  private static final double READ = 0.5;
+  /** The weight of a shard that is large enough to split, where an empty one weighs 1. */
+  private static final double FULL_SHARD = 10;
 
   /** The most copies that a node sends, and the most that it receives, at a time. */
   private static final int COPIES_MAX = 2;
+
+  /** Beyond this share of its disk, a node is given nothing that another could take. */
+  private static final double DISK_CROWDED = 0.7;
 
   final NodeRow node;
 
@@ -30,8 +29,18 @@ final class Seat {
   final boolean ready;
 
   final List<Census.Group> groups = new ArrayList<>();
+  final LaneLoads lanes;
+
+  /** What it holds and what is free, together. */
+  private final double diskBytes;
+
+  /** Null if it is absent or retiring. */
+  @Nullable Copyset copyset;
+
+  /** Its replicas, by their number and their size. Their load does not count. */
   double weight;
-  int replicas;
+
+  long bytes;
   int leaders;
   int sending;
   int receiving;
@@ -40,33 +49,39 @@ final class Seat {
   /** The plan changes its row, which one update can do only once. */
   boolean rowChanged;
 
-  Seat(NodeRow node, @Nullable NodeReport report, boolean returning) {
+  Seat(NodeRow node, Census census, boolean returning) {
     this.node = node;
-    available = report != null && !report.getDraining() && !node.getRetiring() && !node.getAbsent();
-    working = available && report != null && !report.getWarming();
+    NodeReport report = census.report(node.getAddress());
+    NodeReport said = report == null ? NodeReport.getDefaultInstance() : report;
+    available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
+    working = available && !said.getWarming();
     ready = working && !returning;
+    lanes = new LaneLoads(said, census.groupsOn(node));
+    double held = said.getReplicasList().stream().mapToDouble(ReplicaReport::getBytes).sum();
+    diskBytes = Math.max(1, held + said.getDiskFreeBytes());
   }
 
-  /** Whether the group weighs more for being there than for its work and its data. */
-  static boolean isIdle(Census.Group group, Rules rules) {
-    return ofReplica(group, rules) + ofLeading(group) < 3 * IDLE;
+  static double weightOf(Census.Group group, Rules rules) {
+    return 1 + FULL_SHARD * group.bytes() / rules.getSplitBytes();
   }
 
-  static double ofReplica(Census.Group group, Rules rules) {
-    return IDLE
-        + FOLLOWER_SHARE_OF_COMMIT * group.commitsPerSecond()
-        + FULL_SHARD * group.bytes() / rules.getSplitBytes();
+  double diskShare() {
+    return bytes / diskBytes;
   }
 
-  /** On top of the replica's. Reads count here, since clients go to the leader's node. */
-  static double ofLeading(Census.Group group) {
-    return IDLE
-        + (1 - FOLLOWER_SHARE_OF_COMMIT) * group.commitsPerSecond()
-        + READ * group.readsPerSecond();
+  boolean hasDiskFor(long more) {
+    return bytes + more <= DISK_CROWDED * diskBytes;
   }
 
-  long bytes() {
-    return groups.stream().mapToLong(Census.Group::bytes).sum();
+  boolean isPreferredBy(Census.Group group) {
+    return group.row.getMembers(0).getNode().equals(node.getAddress());
+  }
+
+  Member memberOf(Census.Group group) {
+    return group.row.getMembersList().stream()
+        .filter(member -> member.getNode().equals(node.getAddress()))
+        .findFirst()
+        .orElseThrow();
   }
 
   boolean canSend() {

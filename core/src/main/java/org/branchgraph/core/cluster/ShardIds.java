@@ -1,6 +1,7 @@
 package org.branchgraph.core.cluster;
 
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.runtime.Stamps;
@@ -29,8 +30,12 @@ final class ShardIds {
 
   /** 0 if the cluster has as many shards as it can have. */
   int next() {
+    return next(any -> true);
+  }
+
+  int next(IntPredicate wanted) {
     while (last + 1 < end) {
-      if (!issuers.get(Stamps.issuerOf(++last))) {
+      if (!issuers.get(Stamps.issuerOf(++last)) && wanted.test(last)) {
         return last;
       }
     }

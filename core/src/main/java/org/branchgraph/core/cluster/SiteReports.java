@@ -13,16 +13,24 @@ import org.jspecify.annotations.Nullable;
 final class SiteReports {
   private static final long KEPT_MILLIS = 10_000;
 
+  private static final long SAMPLE_NANOS = 900_000_000;
+
   private final Lane control;
   private final Site site;
   private @Nullable Promise<List<ReplicaReport>> asked;
   private List<ReplicaReport> latest = List.of();
   private Deadline keptUntil;
 
+  // Written on the site's lane.
+  private long sampledNanos;
+  private long sampledIdleNanos;
+  private volatile float busy;
+
   SiteReports(Lane control, Site site) {
     this.control = control;
     this.site = site;
     keptUntil = control.deadline(0);
+    site.lane().execute(this::beginSample);
   }
 
   /** Asks the site, unless it still owes an answer. */
@@ -37,9 +45,28 @@ final class SiteReports {
     return keptUntil.passed() ? List.of() : latest;
   }
 
+  /** The share of the time in which the lane had work, which is all of it if it owes an answer. */
+  float busy() {
+    return asked == null || asked.isDone() ? busy : 1;
+  }
+
+  private void beginSample() {
+    sampledNanos = site.lane().nanos();
+    sampledIdleNanos = site.lane().idleNanos();
+  }
+
+  private List<ReplicaReport.Builder> report(Rules rules) {
+    long elapsed = site.lane().nanos() - sampledNanos;
+    if (elapsed >= SAMPLE_NANOS) {
+      busy = Math.clamp(1 - (float) (site.lane().idleNanos() - sampledIdleNanos) / elapsed, 0, 1);
+      beginSample();
+    }
+    return site.report(rules);
+  }
+
   private List<ReplicaReport> fetch(Rules rules) {
     latest =
-        control.on(site.lane(), () -> site.report(rules)).await().stream()
+        control.on(site.lane(), () -> report(rules)).await().stream()
             .map(ReplicaReport.Builder::build)
             .toList();
     keptUntil = control.deadline(KEPT_MILLIS);

@@ -17,7 +17,7 @@ final class Steward {
   private final Clock clock;
   private final Survey survey;
   private final Attendance attendance;
-  private final Balancer balancer;
+  private final Relief relief;
   private final Lulls lulls;
 
   Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
@@ -27,7 +27,7 @@ final class Steward {
     this.survey = survey;
     attendance = new Attendance(lane);
     lulls = new Lulls(lane);
-    balancer = new Balancer(lane);
+    relief = new Relief(lane);
   }
 
   void register(Duties duties) {
@@ -41,7 +41,8 @@ final class Steward {
     Repairs.plan(census, attendance, plan);
     if (census.rules.getBalance()) {
       Ranges.plan(census, plan, clock.now());
-      balancer.plan(census, plan);
+      relief.plan(census, plan);
+      Balancer.plan(census, plan);
     }
     lulls.begin(plan.stirred());
     plan.record(catalog, lane.deadline(UPDATE_MILLIS));

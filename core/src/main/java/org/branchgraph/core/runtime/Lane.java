@@ -23,6 +23,9 @@ public interface Lane extends Executor {
   /** Monotonic time, comparable among the lanes of one node. */
   long nanos();
 
+  /** How long it has waited for work, in all. */
+  long idleNanos();
+
   RandomGenerator random();
 
   /** Runs slow work on a worker thread. The work must not touch this lane's state, or await. */

@@ -63,6 +63,11 @@ public interface Store {
 
   long approximateBytes(KeyRange range);
 
+  /** What is left on its disk. */
+  default long freeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Gives back the disk space of what was deleted in the range. Slow. */
   void reclaim(KeyRange range);
 }

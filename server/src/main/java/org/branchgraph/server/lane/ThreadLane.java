@@ -35,6 +35,7 @@ final class ThreadLane implements Lane {
   private final Executor workers;
   private final Thread thread;
   private volatile boolean stopped;
+  private long idleNanos;
 
   ThreadLane(String name, long seed, Executor workers) {
     this.random = new SplittableRandom(seed);
@@ -84,6 +85,11 @@ final class ThreadLane implements Lane {
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long idleNanos() {
+    return idleNanos;
   }
 
   @Override
@@ -140,7 +146,9 @@ final class ThreadLane implements Lane {
     // Announced before the look at the queue: a producer sees the flag, or this sees its task.
     parked.set(true);
     if (arrivals.isEmpty()) {
-      LockSupport.parkNanos(timers.nanosToNext(nanos()));
+      long since = nanos();
+      LockSupport.parkNanos(timers.nanosToNext(since));
+      idleNanos += nanos() - since;
     }
     parked.set(false);
   }

@@ -15,6 +15,7 @@ public final class Host {
   private @Nullable SimProcess process;
   private long clockErrorMillis;
   private double stallChance;
+  private int slowness = 1;
 
   Host(World world, String address) {
     this.world = world;
@@ -46,6 +47,11 @@ public final class Host {
   /** How often a lane is held up for some milliseconds before its next turn. */
   public void setStallChance(double chance) {
     stallChance = chance;
+  }
+
+  /** Its lanes take this many times as long for the same work. */
+  public void setSlowness(int factor) {
+    slowness = factor;
   }
 
   public @Nullable SimProcess process() {
@@ -88,6 +94,10 @@ public final class Host {
     }
     store.setMissChance(world.seed() % 3 == 2 ? MISS_CHANCE : 0);
     return store;
+  }
+
+  int slowness() {
+    return slowness;
   }
 
   double stallChance() {

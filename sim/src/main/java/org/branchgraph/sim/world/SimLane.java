@@ -28,6 +28,7 @@ final class SimLane implements Lane {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Runnable turn = this::takeTurn;
   private boolean turnDue;
+  private long busyNanos;
 
   SimLane(SimProcess process, String name) {
     this.process = process;
@@ -52,6 +53,11 @@ final class SimLane implements Lane {
   @Override
   public long nanos() {
     return process.nanos();
+  }
+
+  @Override
+  public long idleNanos() {
+    return nanos() - busyNanos;
   }
 
   @Override
@@ -87,7 +93,9 @@ final class SimLane implements Lane {
       turnDue = true;
       boolean stalled = world.chance(process.host().stallChance());
       long longest = stalled ? STALL_MILLIS_MAX * MILLISECOND : 60 * MICROSECOND;
-      world.after(world.random().nextLong(MICROSECOND, longest), turn);
+      long wait = world.random().nextLong(MICROSECOND, longest) * process.host().slowness();
+      busyNanos += wait;
+      world.after(wait, turn);
     }
   }
 

@@ -54,7 +54,7 @@ class BalanceTest {
           }
           warm.complete(Done.DONE);
 
-          awaitSettled(cluster, status -> node(status, returning.name()).getCommitsPerSecond() > 0);
+          awaitSettled(cluster, status -> node(status, returning.name()).getLeaders() > 0);
           writers.forEach(Writer::stopAndCheck);
         });
   }
@@ -109,6 +109,7 @@ class BalanceTest {
           SimCluster cluster =
               SimCluster.start(world, SimSpec.of(8).withRules(rules -> rules.setSplitLoad(100)));
           SimBranch hot = cluster.client().branch("main").fork("hot");
+          cluster.nodes().forEach(node -> node.host().setSlowness(40));
           Writer writer = new Writer(cluster, hot, 16, 10);
 
           world.sleep(10_000);

@@ -127,6 +127,7 @@ class StewardTest {
               SimCluster.start(
                   world, SimSpec.of(nodes).withRules(rules -> rules.setSplitLoad(100)));
           SimBranch hot = cluster.client().branch("main").fork("hot");
+          cluster.nodes().forEach(node -> node.host().setSlowness(80));
           Writer writer = new Writer(cluster, hot, 8, 10);
 
           world.sleep(45_000);
