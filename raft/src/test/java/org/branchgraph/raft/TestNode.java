@@ -2,6 +2,9 @@ package org.branchgraph.raft;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
@@ -40,7 +44,7 @@ final class TestNode implements RaftReplication.Alarms {
   volatile String outdated;
   volatile Throwable failure;
   volatile boolean expectsFailure;
-  private Transport transport;
+  private EventLoopGroup sockets;
   private RaftReplication replication;
 
   TestNode(Path logFolder, Certificates certificates, Queue<Throwable> errors) throws IOException {
@@ -64,7 +68,8 @@ final class TestNode implements RaftReplication.Alarms {
   void start() throws IOException {
     outdated = null;
     failure = null;
-    transport = new Transport(address, certificates);
+    sockets = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    var transport = new Transport(address, certificates, List.of(sockets.next()));
     try {
       replication =
           new RaftReplication(
@@ -77,7 +82,7 @@ final class TestNode implements RaftReplication.Alarms {
               this,
               policy);
     } catch (IOException e) {
-      transport.close();
+      closeSockets();
       throw e;
     }
     lane = new TestLane(errors::add);
@@ -113,10 +118,14 @@ final class TestNode implements RaftReplication.Alarms {
       replication.silence();
       replication.close();
       lane.close();
-      transport.close();
+      closeSockets();
       replication = null;
       store = store.afterCrash();
     }
+  }
+
+  private void closeSockets() {
+    sockets.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   List<Path> logFiles(String suffix) {

@@ -24,12 +24,15 @@ record Machinery(Transport transport, RocksStore store, RaftReplication replicat
       Address address,
       Certificates certificates,
       DataFolder folder,
-      int lanes,
+      int laneCount,
       long storeBytes,
       RaftReplication.Alarms alarms)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    Transport transport = new Transport(address.forPeers(), certificates);
+    Lanes lanes = new Lanes(laneCount, cores);
+    Transport transport =
+        new Transport(
+            address.forPeers(), certificates, lanes.all().stream().map(Lanes::loopOf).toList());
     RocksStore store = RocksStore.open(folder.store(), storeBytes, cores, Descriptors.FOR_STORE);
     Wires wires =
         new Wires(
@@ -37,7 +40,7 @@ record Machinery(Transport transport, RocksStore store, RaftReplication replicat
             transport.network(Traffic.PULSE),
             transport.network(Traffic.BULK));
     var replication = new RaftReplication(folder.log(), wires, store, alarms);
-    return new Machinery(transport, store, replication, new Lanes(lanes, cores));
+    return new Machinery(transport, store, replication, lanes);
   }
 
   Host host() {
@@ -54,7 +57,6 @@ record Machinery(Transport transport, RocksStore store, RaftReplication replicat
   public void close() {
     replication.close();
     lanes.close();
-    transport.close();
     store.close();
   }
 }

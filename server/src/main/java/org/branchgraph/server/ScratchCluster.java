@@ -8,7 +8,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import java.io.Closeable;
 import java.io.File;
@@ -119,9 +119,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             tls ? Credentials.identity(credentials) : null,
             node.frontends(),
             new Metrics());
-    // Closed in the reverse order: no lane may outlive the threads that it answers calls on.
-    parts.register(clients::close);
     parts.register(machinery);
+    parts.register(clients::disconnect);
     entrances.add(new InetSocketAddress(HOST, clients.port()));
     CompletableFuture<?> ready = node.start();
     machinery.lanes().start();

@@ -94,6 +94,8 @@ class GrpcServerTest {
   private GrpcServer server;
   private ManagedChannel channel;
 
+  GrpcServerTest() throws IOException {}
+
   @BeforeEach
   void start(@TempDir Path dir) throws IOException {
     host = Credentials.issue(dir, List.of(Address.parse(HOST))).getFirst();
@@ -105,7 +107,7 @@ class GrpcServerTest {
 
   private void serve(long heapBytes) throws IOException {
     if (server != null) {
-      server.close();
+      server.disconnect();
     }
     server =
         new GrpcServer(
@@ -120,7 +122,7 @@ class GrpcServerTest {
   @AfterEach
   void stop() {
     channels.forEach(ManagedChannel::shutdownNow);
-    server.close();
+    server.disconnect();
     lanes.close();
   }
 

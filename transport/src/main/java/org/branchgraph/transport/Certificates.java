@@ -152,7 +152,6 @@ public final class Certificates {
 
   private static SslContext trusting(File authority, SslContextBuilder builder) throws IOException {
     return builder
-        // The JDK's engine, to which Netty would fall back, refuses the Shortcut's small buffers.
         .sslProvider(SslProvider.OPENSSL)
         .trustManager(authority)
         .endpointIdentificationAlgorithm(null)

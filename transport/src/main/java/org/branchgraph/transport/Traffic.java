@@ -12,15 +12,5 @@ public enum Traffic {
   /** Log entries and their acknowledgements. */
   LOG,
   /** Snapshots. */
-  BULK;
-
-  /** Whether a request waits for these frames. */
-  boolean isUrgent() {
-    return this == CALLS || this == LOG;
-  }
-
-  /** Frames closer together than this are a burst. Lanes have better uses for their time. */
-  long burstNanos() {
-    return this == CALLS ? 200_000 : 0;
-  }
+  BULK
 }

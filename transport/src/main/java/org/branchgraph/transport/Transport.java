@@ -1,44 +1,38 @@
 package org.branchgraph.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Invariants;
 
-/** A node's sockets to its peers. */
-public final class Transport implements Closeable {
+/** A node's sockets to its peers. They live on its lanes' event loops, and close with those. */
+public final class Transport {
 
   /** Shorter than the kernel's first retry, so that a healed partition is crossed within it. */
   private static final int CONNECT_TIMEOUT_MILLIS = 800;
@@ -47,7 +41,7 @@ public final class Transport implements Closeable {
   private static final int SILENCE_MILLIS_MAX = 2000;
 
   private static final int KEEPALIVE_SECONDS = 60;
-  private static final int CORES_PER_LOOP = 4;
+  private static final long QUEUED_BYTES_MAX = 256 << 20;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(256 << 10, 512 << 10);
 
@@ -55,43 +49,41 @@ public final class Transport implements Closeable {
   private final InetSocketAddress address;
   private final Certificates certificates;
   private final Lobby<ChannelHandlerContext> lobby;
-  private final EventLoopGroup loops;
+  private final long queuedBytesMax;
   private final Executor lookups =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
-  private final Map<Traffic, Links> links = new EnumMap<>(Traffic.class);
+  private final Map<Traffic, PeerNetwork> networks = new EnumMap<>(Traffic.class);
 
-  /** Listens on the node's peer address, {@code host:port}. */
-  public Transport(String self, Certificates certificates) throws IOException {
-    this(self, certificates, Descriptors.FOR_LOBBY);
+  /**
+   * Listens on the node's peer address, {@code host:port}.
+   *
+   * @param loops on epoll, one for each lane, in the lanes' order
+   */
+  public Transport(String self, Certificates certificates, List<EventLoop> loops)
+      throws IOException {
+    this(self, certificates, loops, Descriptors.FOR_LOBBY);
   }
 
-  Transport(String self, Certificates certificates, int handshakesMax) throws IOException {
-    if (!Epoll.isAvailable()) {
-      throw new IOException(
-          "a node needs Linux on x86-64, and a temporary folder that may hold native code: "
-              + Epoll.unavailabilityCause());
-    }
+  Transport(String self, Certificates certificates, List<EventLoop> loops, int handshakesMax)
+      throws IOException {
     this.self = self;
     this.certificates = certificates;
     address = resolve(self);
     lobby = new Lobby<>("peers", handshakesMax, ChannelHandlerContext::close);
     for (Traffic traffic : Traffic.values()) {
-      links.put(traffic, new Links(this, traffic));
+      networks.put(traffic, new PeerNetwork(this, traffic, loops));
     }
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_LOOP, 1, 4);
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("peers", true), EpollIoHandler.newFactory());
+    int dataLanes = Math.max(1, loops.size() - 1);
+    queuedBytesMax = Math.min(QUEUED_BYTES_MAX, Runtime.getRuntime().maxMemory() / 8 / dataLanes);
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(loops.getFirst())
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(pipeline(certificates.server(), () -> new Connection(this::links, null)))
+            .childHandler(pipeline(certificates.server(), () -> new HelloReader(this::peers)))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      close();
       throw new IOException(
           "cannot listen for peers on " + self + ": " + bound.cause().getMessage(), bound.cause());
     }
@@ -102,33 +94,29 @@ public final class Transport implements Closeable {
     return network(Traffic.CALLS);
   }
 
-  /** Frames to one node arrive in the order sent, for as long as the connection lasts. */
+  /** A lane's frames to one node arrive in the order sent, while their connection lasts. */
   public Network network(Traffic traffic) {
-    return links(traffic);
-  }
-
-  /**
-   * One of the threads that serve the sockets. Brief work that ends in a send is cheapest there.
-   */
-  public ScheduledExecutorService loop() {
-    return loops.next();
-  }
-
-  @Override
-  public void close() {
-    loops.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
+    return peers(traffic);
   }
 
   String self() {
     return self;
   }
 
-  Links links(Traffic traffic) {
-    return Invariants.present(links.get(traffic), "links for all traffic");
+  private PeerNetwork peers(Traffic traffic) {
+    return Invariants.present(networks.get(traffic), "a network for all traffic");
   }
 
-  void dial(String node, Connection connection, long pauseMillis, Consumer<Boolean> made) {
-    EventLoop loop = loops.next();
+  Outbox newOutbox() {
+    return new Outbox(queuedBytesMax);
+  }
+
+  void dial(
+      EventLoop loop,
+      String node,
+      Connection connection,
+      long pauseMillis,
+      Consumer<Boolean> made) {
     // A slow name server must not hold up the loop, and with it every group's heartbeats.
     Runnable attempt =
         () ->
@@ -163,7 +151,7 @@ public final class Transport implements Closeable {
         .addListener(connected -> made.accept(connected.isSuccess()));
   }
 
-  private ChannelInitializer<Channel> pipeline(SslContext tls, Supplier<Connection> connection) {
+  private ChannelInitializer<Channel> pipeline(SslContext tls, Supplier<ChannelHandler> reader) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -177,7 +165,7 @@ public final class Transport implements Closeable {
             .setWriteBufferWaterMark(WATER_MARK);
         SslHandler handler = tls.newHandler(channel.alloc());
         handler.setCloseNotifyFlushTimeoutMillis(1);
-        channel.pipeline().addLast(handler, new FrameDecoder(), connection.get());
+        channel.pipeline().addLast(handler, new FrameDecoder(), reader.get(), new CloseOnError());
         if (tls.isServer()) {
           ChannelHandlerContext belowTls = channel.pipeline().context(handler);
           handler.handshakeFuture().addListener(ended -> lobby.leave(belowTls));

@@ -4,8 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,7 +29,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.core.net.Network;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,18 +38,30 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, unit = SECONDS)
 class TransportTest {
+  private static final int LANES = 3;
+  private static final int HANDSHAKES_MAX = 100;
+
   @TempDir Path folder;
-  private final List<Transport> transports = new ArrayList<>();
+  private final List<Peer> peers = new ArrayList<>();
 
   private static final class Peer implements Network.Listener {
+    final EventLoopGroup group;
+    final List<EventLoop> loops;
     final Transport transport;
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
     volatile String lastSender = "";
+    volatile int lastLane;
 
-    Peer(Transport transport) {
-      this.transport = transport;
+    Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
+      group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
+      loops = Stream.generate(group::next).limit(lanes).toList();
+      transport = new Transport(address, Certificates.load(certificates), loops, handshakesMax);
       transport.network().listen(this);
+    }
+
+    void close() {
+      group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
     }
 
     String address() {
@@ -58,6 +75,7 @@ class TransportTest {
     @Override
     public void received(String node, byte[] frame) {
       lastSender = node;
+      lastLane = Iterables.indexOf(loops, EventLoop::inEventLoop);
       frames.add(frame);
     }
 
@@ -69,7 +87,7 @@ class TransportTest {
 
   @AfterEach
   void close() {
-    transports.forEach(Transport::close);
+    peers.forEach(Peer::close);
   }
 
   @Test
@@ -93,7 +111,7 @@ class TransportTest {
   }
 
   @Test
-  void framesWrittenByTheirSendersKeepTheirOrderThoughTheSocketFills() throws Exception {
+  void eachLanesFramesKeepTheirOrderThoughTheSocketFills() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     Peer b = start("one", freeAddress("127.0.0.1"));
     b.transport.network(Traffic.LOG).listen(b);
@@ -105,17 +123,18 @@ class TransportTest {
     for (int round = 0; round < 6; round++) {
       // The receiver reads nothing meanwhile.
       CountDownLatch sent = new CountDownLatch(1);
-      b.transport.loop().execute(() -> Uninterruptibles.awaitUninterruptibly(sent));
-      // Alone, a sender fills the socket by itself. Several also meet each other and the loop.
-      IntStream all = IntStream.range(0, senders);
-      (round % 2 == 0 ? all : all.parallel())
-          .forEach(
-              sender -> {
-                for (int i = 0; i < each; i++) {
-                  ByteBuffer frame = ByteBuffer.allocate(8 + 32 * i).putInt(sender).putInt(i);
-                  log.send(b.address(), frame.array());
-                }
-              });
+      b.loops.forEach(loop -> loop.execute(() -> Uninterruptibles.awaitUninterruptibly(sent)));
+      for (int lane = 0; lane < senders; lane++) {
+        int sender = lane;
+        Runnable burst =
+            () -> {
+              for (int i = 0; i < each; i++) {
+                ByteBuffer frame = ByteBuffer.allocate(8 + 32 * i).putInt(sender).putInt(i);
+                log.send(b.address(), frame.array());
+              }
+            };
+        a.loops.get(lane).submit(burst).sync();
+      }
       sent.countDown();
       int[] next = new int[senders];
       for (int i = 0; i < senders * each; i++) {
@@ -129,12 +148,49 @@ class TransportTest {
   }
 
   @Test
+  void aFrameArrivesOnItsSendersLaneAndIsAnsweredThereThoughThePeerHasFewer() throws Exception {
+    Peer a = start(issue("one"), freeAddress("127.0.0.1"), 5, HANDSHAKES_MAX);
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    int[] lanesOfB = {0, 1, 2, 1, 2};
+    for (int lane = 0; lane < lanesOfB.length; lane++) {
+      a.loops.get(lane).execute(() -> a.send(b.address(), (byte) 1));
+      b.frames.take();
+      assertThat(b.lastLane).isEqualTo(lanesOfB[lane]);
+      b.transport.network().sendToLane(a.address(), lane, new byte[1]);
+      a.frames.take();
+      assertThat(a.lastLane).isEqualTo(lane);
+    }
+    assertThat(a.losses).isEmpty();
+  }
+
+  @Test
+  void aPeerWhoseLanesAreStuckIsReachedAndOneThatIsDownIsNot() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    CountDownLatch freed = new CountDownLatch(1);
+    b.loops.forEach(loop -> loop.execute(() -> Uninterruptibles.awaitUninterruptibly(freed)));
+    a.send(b.address(), (byte) 1);
+    String loss = a.losses.poll(1, SECONDS);
+    boolean reached = a.transport.network().reaches(b.address());
+    freed.countDown();
+    assertThat(loss).isNull();
+    assertThat(reached).isTrue();
+    b.frames.take();
+
+    b.close();
+    a.losses.take();
+    a.send(b.address(), (byte) 2);
+    a.losses.take();
+    assertThat(a.transport.network().reaches(b.address())).isFalse();
+  }
+
+  @Test
   void aRestartedPeerIsReportedLostAndReachedAgain() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     Peer b = start("one", freeAddress("127.0.0.1"));
     a.send(b.address(), (byte) 1);
     b.frames.take();
-    b.transport.close();
+    b.close();
     assertThat(a.losses.take()).isEqualTo(b.address());
 
     Peer again = start("one", b.address());
@@ -184,8 +240,7 @@ class TransportTest {
   @Test
   void silentConnectionsMakeWayForPeersAndNeverCutOneOff() throws Exception {
     int room = 4;
-    transports.add(new Transport(freeAddress("127.0.0.1"), Certificates.load(issue("one")), room));
-    Peer a = new Peer(transports.getLast());
+    Peer a = start(issue("one"), freeAddress("127.0.0.1"), LANES, room);
     Peer early = start("one", freeAddress("127.0.0.1"));
     early.send(a.address(), (byte) 1);
     assertThat(a.frames.take()).containsExactly(1);
@@ -226,7 +281,7 @@ class TransportTest {
 
   @Test
   void anUnknownWireVersionIsRefused() {
-    byte[] hello = new Hello(Traffic.LOG, "a:1").toFrame();
+    byte[] hello = new Hello(Traffic.LOG, 0, "a:1").toFrame();
     hello[1]++;
     assertThatThrownBy(() -> Hello.parse(hello))
         .isInstanceOf(ProtocolException.class)
@@ -258,8 +313,13 @@ class TransportTest {
   }
 
   private Peer start(Path certificates, String address) throws IOException {
-    transports.add(new Transport(address, Certificates.load(certificates)));
-    return new Peer(transports.getLast());
+    return start(certificates, address, LANES, HANDSHAKES_MAX);
+  }
+
+  private Peer start(Path certificates, String address, int lanes, int handshakesMax)
+      throws IOException {
+    peers.add(new Peer(address, certificates, lanes, handshakesMax));
+    return peers.getLast();
   }
 
   private static String freeAddress(String host) throws IOException {

@@ -12,8 +12,17 @@ public interface Network {
   void send(String node, byte[] frame);
 
   /**
-   * False while the last attempt to connect to the node has failed. Its kernel accepts a connection
-   * however busy it is, so this tells a node that is down or cut off from one that is slow.
+   * As {@link #send}, by the connection on which that lane of the node sends. An answer so takes a
+   * connection that has just worked, and its caller hears of it if that breaks.
+   */
+  default void sendToLane(String node, int lane, byte[] frame) {
+    send(node, frame);
+  }
+
+  /**
+   * False while the last attempt to connect to the node has failed, and nothing has come from it
+   * since. Its kernel accepts a connection however busy it is, so this tells a node that is down or
+   * cut off from one that is slow.
    */
   boolean reaches(String node);
 

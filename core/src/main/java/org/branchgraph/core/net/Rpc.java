@@ -151,8 +151,10 @@ public final class Rpc {
         .onDone(
             done -> {
               Failure failure = done.failure();
-              network.send(
-                  node, failure == null ? header.reply(done.await()) : header.reply(failure));
+              network.sendToLane(
+                  node,
+                  header.callerLane(),
+                  failure == null ? header.reply(done.await()) : header.reply(failure));
             });
   }
 

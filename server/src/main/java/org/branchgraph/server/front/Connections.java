@@ -5,12 +5,12 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
-import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerAdapter;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
-import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.Objects;
@@ -88,9 +88,15 @@ final class Connections {
     private final Ends ends;
     private @Nullable ChannelHandlerContext waiting;
     private volatile boolean admitted;
+    private int sessions;
 
     private Connection(Ends ends) {
       this.ends = ends;
+    }
+
+    /** Returns how many it has begun before. */
+    synchronized int countSession() {
+      return sessions++;
     }
 
     /** Call it when a token has proved good. */

@@ -6,23 +6,22 @@ import static org.branchgraph.api.CallHeaders.LANE;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -31,12 +30,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Requests;
 import org.branchgraph.api.TransactionsGrpc;
 import org.branchgraph.core.node.Frontend;
+import org.branchgraph.server.lane.Lanes;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the session stream, every unary call that the node has registered, and gRPC's health. */
-public final class GrpcServer implements AutoCloseable {
+/**
+ * Serves the session stream, every unary call that the node has registered, and gRPC's health. Its
+ * connections live on the lanes' event loops, and close with those.
+ */
+public final class GrpcServer {
   /** A transaction's 64 MiB may come in one request. */
   private static final int MESSAGE_BYTES_MAX = 96 << 20;
 
@@ -52,16 +57,14 @@ public final class GrpcServer implements AutoCloseable {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
   private static final int UNARY_CALLS_MAX = 4096;
-  private static final int CORES_PER_THREAD = 3;
 
   private final List<Frontend> frontends;
   private final Metrics metrics;
-  private final AtomicInteger sessions = new AtomicInteger();
   private final AtomicInteger unaryCalls = new AtomicInteger();
   private final Semaphore unaryPlaces = new Semaphore(UNARY_CALLS_MAX);
   private final HealthStatusManager health = new HealthStatusManager();
   private final Connections connections;
-  private final EventLoopGroup loops;
+  private final List<EventLoop> loops;
   private final Server server;
 
   /** Starts to listen, in the clear if there is no identity. */
@@ -98,15 +101,12 @@ public final class GrpcServer implements AutoCloseable {
         new Connections(streamsMax, Math.max(MESSAGE_BYTES_MAX, heapBytes / BACKLOGS_PER_HEAP));
     metrics.gauge("connections", "Of clients, authenticated or not", connections::count);
     setServing(false);
-    int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("clients", true), EpollIoHandler.newFactory());
+    loops = frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
     server =
         NettyServerBuilder.forAddress(address, credentials(identity))
             .channelFactory(connections::newListener)
-            .bossEventLoopGroup(loops)
-            .workerEventLoopGroup(loops)
+            .bossEventLoopGroup(loops.getFirst())
+            .workerEventLoopGroup(new LoopGroup(loops))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()
             .flowControlWindow(WINDOW_BYTES)
@@ -124,7 +124,7 @@ public final class GrpcServer implements AutoCloseable {
     try {
       server.start();
     } catch (IOException e) {
-      close();
+      disconnect();
       String cause = Throwables.getRootCause(e).getMessage();
       throw new IOException("cannot listen for clients on " + address + ": " + cause, e);
     }
@@ -151,10 +151,7 @@ public final class GrpcServer implements AutoCloseable {
     List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
     methods.add(
         ServerMethodDefinition.create(
-            WeighingMarshaller.forRequestsOf(TransactionsGrpc.getSessionMethod()),
-            (call, headers) ->
-                new SessionCall(call, headers, connections.of(call), forSession(headers), metrics)
-                    .start()));
+            WeighingMarshaller.forRequestsOf(TransactionsGrpc.getSessionMethod()), this::session));
     frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
 
     Map<String, ServerServiceDefinition.Builder> byService = new LinkedHashMap<>();
@@ -174,33 +171,29 @@ public final class GrpcServer implements AutoCloseable {
                     call,
                     headers,
                     connections.of(call),
-                    next(frontends, unaryCalls),
+                    frontends.get(Math.floorMod(unaryCalls.getAndIncrement(), frontends.size())),
                     unaryPlaces,
                     metrics)
                 .start());
   }
 
-  /** The lane that the client asks for, counted from 1, or else the next in turn. */
-  private Frontend forSession(Metadata headers) {
-    Integer lane = Ints.tryParse(Strings.nullToEmpty(headers.get(LANE)));
-    return lane == null
-        ? next(frontends, sessions)
-        : frontends.get(Math.floorMod(lane - 1, frontends.size()));
-  }
-
-  private static Frontend next(List<Frontend> choices, AtomicInteger turn) {
-    return choices.get(Math.floorMod(turn.getAndIncrement(), choices.size()));
+  /**
+   * On the lane that the client asks for, counted from 1. Otherwise a connection's first session
+   * stays on the connection's own lane, and any others spread.
+   */
+  private SessionCall session(ServerCall<Requests, Replies> call, Metadata headers) {
+    Connections.Connection connection = connections.of(call);
+    Integer asked = Ints.tryParse(Strings.nullToEmpty(headers.get(LANE)));
+    int lane =
+        asked == null
+            ? Iterables.indexOf(loops, EventLoop::inEventLoop) + connection.countSession()
+            : asked - 1;
+    Frontend frontend = frontends.get(Math.floorMod(lane, frontends.size()));
+    return new SessionCall(call, headers, connection, frontend, metrics).start();
   }
 
   /** Stops listening, and cuts off the calls that are still under way. */
   public void disconnect() {
     server.shutdownNow();
-  }
-
-  /** Also ends the network threads, after which no lane may answer a call. */
-  @Override
-  public void close() {
-    disconnect();
-    loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 }

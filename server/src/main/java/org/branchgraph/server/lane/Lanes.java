@@ -1,5 +1,8 @@
 package org.branchgraph.server.lane;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.Epoll;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +24,12 @@ public final class Lanes implements AutoCloseable {
   private final ThreadPoolExecutor workers;
 
   /** Makes the lanes, which queue their tasks until {@link #start}. */
-  public Lanes(int count, int cores) {
+  public Lanes(int count, int cores) throws IOException {
+    if (!Epoll.isAvailable()) {
+      throw new IOException(
+          "a node needs Linux on x86-64, and a temporary folder that may hold native code: "
+              + Epoll.unavailabilityCause());
+    }
     int threads = cores + SPARE_WORKERS;
     workers =
         new ThreadPoolExecutor(
@@ -42,6 +50,11 @@ public final class Lanes implements AutoCloseable {
     return List.copyOf(lanes);
   }
 
+  /** The event loop that runs on the thread of one of these lanes. */
+  public static EventLoop loopOf(Lane lane) {
+    return ((ThreadLane) lane).sockets();
+  }
+
   /** Measures how long a task waits for the busiest lane now. */
   public double longestDelaySeconds() {
     long start = System.nanoTime();
@@ -54,10 +67,11 @@ public final class Lanes implements AutoCloseable {
     lanes.forEach(ThreadLane::start);
   }
 
-  /** Returns once no task runs any more. Call it from none of them. */
+  /** Returns once no task runs any more and the sockets are closed. Call it from none of them. */
   @Override
   public void close() {
     lanes.forEach(ThreadLane::stop);
     workers.close();
+    lanes.forEach(ThreadLane::closeSockets);
   }
 }

@@ -1,12 +1,15 @@
 package org.branchgraph.server.lane;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.runtime.Invariants;
@@ -17,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A lane on a thread of its own, which parks when idle.
+ * A lane on a thread of its own, which also serves the lane's sockets, and waits in epoll when
+ * idle. A turn reads the sockets, runs tasks and timers, and then writes what those have sent.
  *
  * <p>Its queues cannot refuse a task, since most tasks finish work that is already under way. They
  * are bounded by what feeds them: sessions are read only as fast as they are served, and peers send
@@ -25,43 +29,66 @@ import org.slf4j.LoggerFactory;
  */
 final class ThreadLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLane.class);
-  private static final int ARRIVALS_PER_TURN = 256;
+
+  /** However many tasks wait, the sockets and timers get their turn after this long. */
+  private static final long TURN_NANOS = 1_000_000;
 
   private final Queue<Runnable> arrivals = new MpscUnboundedArrayQueue<>(1024);
-  private final Queue<Runnable> own = new ArrayDeque<>();
+  private final Queue<Runnable> ready = new ArrayDeque<>();
   private final Timers timers = new Timers();
-  private final AtomicBoolean parked = new AtomicBoolean();
   private final RandomGenerator random;
   private final Executor workers;
   private final Thread thread;
-  private volatile boolean stopped;
+  private final ManualIoEventLoop sockets;
+  private volatile boolean running;
+  private boolean waiting;
+  private long waitingSince;
   private long idleNanos;
 
+  /** Serves sockets at once, since binding one needs that. Tasks wait for {@link #start}. */
   ThreadLane(String name, long seed, Executor workers) {
     this.random = new SplittableRandom(seed);
     this.workers = workers;
-    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::loop);
-  }
-
-  void start() {
+    thread = new FastThreadLocalThread(this::loop, name);
+    thread.setDaemon(true);
+    sockets =
+        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return !running || (ready.isEmpty() && arrivals.isEmpty());
+          }
+        };
     thread.start();
   }
 
+  EventLoop sockets() {
+    return sockets;
+  }
+
+  void start() {
+    running = true;
+    sockets.wakeup();
+  }
+
+  /** Returns once no task runs any more. The sockets stay open. */
   void stop() {
-    stopped = true;
-    LockSupport.unpark(thread);
+    running = false;
+    sockets.submit(() -> {}).awaitUninterruptibly();
+  }
+
+  void closeSockets() {
+    var unused = sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
   @Override
   public void execute(Runnable task) {
     if (Thread.currentThread() == thread) {
-      own.add(task);
-      return;
-    }
-    arrivals.add(task);
-    if (parked.get() && parked.compareAndSet(true, false)) {
-      LockSupport.unpark(thread);
+      endWait();
+      ready.add(task);
+    } else {
+      arrivals.add(task);
+      sockets.wakeup();
     }
   }
 
@@ -70,7 +97,7 @@ final class ThreadLane implements Lane {
     if (Thread.currentThread() != thread) {
       execute(() -> schedule(delayMillis, task));
     } else if (delayMillis <= 0) {
-      own.add(task);
+      ready.add(task);
     } else {
       timers.add(nanos(), delayMillis, task);
     }
@@ -124,32 +151,45 @@ final class ThreadLane implements Lane {
   }
 
   private void loop() {
-    while (!stopped) {
-      runUpTo(ARRIVALS_PER_TURN, arrivals);
-      timers.moveDue(nanos(), own);
-      // Only those queued so far, so that a task which keeps queueing itself starves nothing.
-      runUpTo(own.size(), own);
-      if (own.isEmpty()) {
-        parkIfIdle();
+    while (!sockets.isTerminated()) {
+      serveSockets();
+      // After a long turn the sockets are read first, lest a timeout blame a peer for the delay.
+      if (running && runTasks()) {
+        sockets.runNonBlockingTasks(0);
       }
     }
   }
 
-  private static void runUpTo(int count, Queue<Runnable> tasks) {
-    Runnable task;
-    for (int i = 0; i < count && (task = tasks.poll()) != null; i++) {
-      task.run();
+  private void serveSockets() {
+    waiting = ready.isEmpty();
+    waitingSince = nanos();
+    long waitNanos = running ? timers.nanosToNext(waitingSince) : Long.MAX_VALUE;
+    // To Netty, a wait of zero is one without end.
+    sockets.run(waitNanos > 0 ? waitNanos : -1);
+    endWait();
+  }
+
+  /** Netty waits and reads in one call, so the first task from a socket marks the wait's end. */
+  private void endWait() {
+    if (waiting) {
+      waiting = false;
+      idleNanos += nanos() - waitingSince;
     }
   }
 
-  private void parkIfIdle() {
-    // Announced before the look at the queue: a producer sees the flag, or this sees its task.
-    parked.set(true);
-    if (arrivals.isEmpty()) {
-      long since = nanos();
-      LockSupport.parkNanos(timers.nanosToNext(since));
-      idleNanos += nanos() - since;
+  /** Returns whether it ran them all in time. */
+  private boolean runTasks() {
+    for (int count = arrivals.size(); count > 0; count--) {
+      ready.add(arrivals.remove());
     }
-    parked.set(false);
+    long start = nanos();
+    timers.moveDue(start, ready);
+    for (Runnable task = ready.poll(); task != null; task = ready.poll()) {
+      task.run();
+      if (nanos() - start > TURN_NANOS) {
+        return false;
+      }
+    }
+    return true;
   }
 }

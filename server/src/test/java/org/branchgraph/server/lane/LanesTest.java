@@ -2,6 +2,12 @@ package org.branchgraph.server.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +24,8 @@ class LanesTest {
   private final Lanes lanes = new Lanes(2, 2);
   private final Lane lane = lanes.all().get(0);
   private final Lane other = lanes.all().get(1);
+
+  LanesTest() throws IOException {}
 
   @BeforeEach
   void start() {
@@ -60,6 +68,29 @@ class LanesTest {
               return lane.nanos() - start;
             });
     assertThat(slept.join()).isGreaterThanOrEqualTo(20_000_000);
+  }
+
+  @Test
+  void socketsAreServedThoughTheLaneIsBusy() throws Exception {
+    lane.execute(this::spin);
+    CompletableFuture<Thread> accepted = new CompletableFuture<>();
+    var listener =
+        new ServerBootstrap()
+            .group(Lanes.loopOf(lane))
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accepted.complete(Thread.currentThread());
+                  }
+                })
+            .bind("127.0.0.1", 0)
+            .sync();
+    try (Socket socket = new Socket()) {
+      socket.connect(listener.channel().localAddress());
+      assertThat(accepted.join()).isSameAs(lane.submit(Thread::currentThread).join());
+    }
   }
 
   private void spin() {
