@@ -30,6 +30,7 @@ final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int BUFFERS_PER_COLUMN = 4;
   private static final int CACHE_SHARD_BITS = 4;
+  private static final int PARTITION_BYTES = 16 << 10;
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final int cores;
@@ -150,6 +151,7 @@ final class Tuning implements AutoCloseable {
         // as soon as they no longer all fit in the cache.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)
+        .setMetadataBlockSize(PARTITION_BYTES)
         .setPinTopLevelIndexAndFilter(true)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
