@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.branchgraph.core.cluster.Policy;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.server.Address;
+import org.branchgraph.server.MemoryBudget;
 import org.branchgraph.server.NodeProcess;
 import org.branchgraph.server.ServerSettings;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +96,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--store-mib",
       paramLabel = "N",
-      description = "Memory for the store, outside the heap. Default: 3/4 of the heap's limit.")
-  private int storeMib = (int) (ServerSettings.defaultStoreBytes() >> 20);
+      description = "Memory for the store, outside the heap. Default: up to 3/4 of the heap.")
+  private int storeMib = (int) (MemoryBudget.ofThisProcess().storeBytes() >> 20);
 
   @Option(names = "--native-dir", hidden = true)
   private @Nullable Path nativeDir;

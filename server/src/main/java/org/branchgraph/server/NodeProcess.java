@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int DRAIN_SECONDS_MAX = 15;
-  private static final int CACHE_SHARE_OF_HEAP = 3;
 
   private final ServerSettings settings;
   private final Lanes lanes;
@@ -77,7 +76,7 @@ public final class NodeProcess {
     Metrics metrics = metrics(folder);
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
     TlsIdentity tls = address.isLoopback() ? null : Credentials.identity(settings.credentials());
-    clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics);
+    clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics, node.heap());
     new WebServer(address.httpSocket(), tls, node.frontends().getFirst(), metrics, node::isReady);
   }
 
@@ -85,6 +84,7 @@ public final class NodeProcess {
     // A node that has lost its data must not take the silence of its old peers for a new cluster.
     int founders = folder.hasSetDataAside() ? 0 : settings.founders();
     boolean founds = founders > 0 && settings.address().equals(settings.seeds().getFirst());
+    MemoryBudget memory = MemoryBudget.ofThisProcess();
     return new NodeSettings(
         settings.labels().name(),
         settings.address().forClients(),
@@ -94,9 +94,8 @@ public final class NodeProcess {
         founders,
         settings.rules(),
         founds ? Credentials.adminToken(settings.credentials()) : "",
-        Runtime.getRuntime().maxMemory() / CACHE_SHARE_OF_HEAP,
-        // The JVM allows as much direct memory as heap, and sockets and files need some too.
-        Runtime.getRuntime().maxMemory() / 2);
+        memory.heapCacheBytes(),
+        memory.inheritedBytes());
   }
 
   private Metrics metrics(DataFolder folder) {

@@ -118,7 +118,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             new InetSocketAddress(HOST, 0),
             tls ? Credentials.identity(credentials) : null,
             node.frontends(),
-            new Metrics());
+            new Metrics(),
+            node.heap());
     parts.register(machinery);
     parts.register(clients::disconnect);
     entrances.add(new InetSocketAddress(HOST, clients.port()));

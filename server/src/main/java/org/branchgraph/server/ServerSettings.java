@@ -48,8 +48,4 @@ public record ServerSettings(
     int cores = Runtime.getRuntime().availableProcessors();
     return Math.clamp(1 + cores * 3 / 4, 2, LANES_MAX);
   }
-
-  public static long defaultStoreBytes() {
-    return Runtime.getRuntime().maxMemory() / 4 * 3;
-  }
 }

@@ -55,6 +55,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
@@ -115,7 +116,7 @@ class GrpcServerTest {
             Credentials.identity(host),
             List.of(new Echo()),
             new Metrics(),
-            heapBytes);
+            new HeapBudget(heapBytes));
     channel = connect();
   }
 

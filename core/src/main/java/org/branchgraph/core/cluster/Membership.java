@@ -67,7 +67,7 @@ public final class Membership {
     Rpc rpc = parts.rpc();
     lane = rpc.lane();
     self = describe(parts, Math.max(1, exchange.endpoints().size() - 1));
-    rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 4);
+    rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 8 * 7);
     catalogSite = new CatalogSite(rpc, parts.catalog());
     attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
@@ -97,7 +97,7 @@ public final class Membership {
 
   /** Makes a lane's replicas. Call it for every lane before {@link #join}. */
   public Replicas hostOn(Rpc rpc, Router router) {
-    long pastBytes = parts.settings().cacheBytes() / 32 / exchange.endpoints().size();
+    long pastBytes = parts.settings().cacheBytes() / 8 / exchange.endpoints().size();
     Replicas replicas =
         new Replicas(rpc, parts.store(), parts.clock(), router, rows, pastBytes, hosting::born);
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());

@@ -15,7 +15,7 @@ import java.util.List;
  *     seeds among them, have greeted it; 0 never founds one
  * @param rules count only on the node that founds the cluster
  * @param adminToken likewise: the secret of the first token
- * @param cacheBytes on the heap; the present state of the shards led takes a share of it
+ * @param cacheBytes on the heap, for long rows and their recent past
  * @param inheritedBytes off the heap, for what forks inherit; taken only as it is used
  */
 public record NodeSettings(

@@ -21,6 +21,7 @@ import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Router;
@@ -40,9 +41,9 @@ public final class Node {
   private final CatalogService catalog;
   private final ClusterClock clock;
   private final Membership membership;
-  private final TraversalMemory traversalMemory =
-      new TraversalMemory(Runtime.getRuntime().maxMemory() / 3);
-  private final LargeEdits largeEdits = new LargeEdits(Runtime.getRuntime().maxMemory());
+  private final HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
+  private final TraversalMemory traversalMemory = new TraversalMemory(heap);
+  private final LargeEdits largeEdits = new LargeEdits(heap);
   private final List<Entrance> entrances = new ArrayList<>();
   private final List<Gatekeeper.Gate> gates = new ArrayList<>();
 
@@ -84,6 +85,11 @@ public final class Node {
       catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
+  }
+
+  /** For the front end to count what it holds. */
+  public HeapBudget heap() {
+    return heap;
   }
 
   /** Puts the latency that a front end measures into the status. Call it before {@link #start}. */

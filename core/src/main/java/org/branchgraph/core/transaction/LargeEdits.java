@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 
 /**
  * Bounds the large transactions of all of a node's lanes: the edits that they buffer, and how much
@@ -16,23 +17,22 @@ public final class LargeEdits {
   private static final int COMMITS_PER_HEAP = 64;
   private static final int WAITS_PER_TIMEOUT = 3;
 
-  private final long bufferedMax;
+  private final HeapBudget.Account buffered;
   private final ByteGate committing;
-  private long buffered;
 
-  public LargeEdits(long heapBytes) {
-    bufferedMax = Math.max(Limits.TRANSACTION_BYTES_MAX * 5L / 4, heapBytes / BUFFERS_PER_HEAP);
+  public LargeEdits(HeapBudget heap) {
+    long heapBytes = heap.heapBytes();
+    buffered =
+        heap.open(Math.max(Limits.TRANSACTION_BYTES_MAX * 5L / 4, heapBytes / BUFFERS_PER_HEAP));
     committing = new ByteGate(heapBytes / COMMITS_PER_HEAP);
   }
 
-  synchronized boolean tryBuffer(long bytes) {
-    boolean fits = buffered + bytes <= bufferedMax;
-    buffered += fits ? bytes : 0;
-    return fits;
+  boolean tryBuffer(long bytes) {
+    return buffered.tryAdd(bytes);
   }
 
-  synchronized void release(long bytes) {
-    buffered -= bytes;
+  void release(long bytes) {
+    buffered.add(-bytes);
   }
 
   /** Runs the commit in its turn, or refuses it while it is still certain not to have happened. */

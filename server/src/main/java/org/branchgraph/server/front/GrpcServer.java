@@ -34,6 +34,7 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.Requests;
 import org.branchgraph.api.TransactionsGrpc;
 import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.server.lane.Lanes;
 import org.jspecify.annotations.Nullable;
 
@@ -72,28 +73,20 @@ public final class GrpcServer {
       InetSocketAddress address,
       @Nullable TlsIdentity identity,
       List<Frontend> frontends,
-      Metrics metrics)
-      throws IOException {
-    this(address, identity, frontends, metrics, Runtime.getRuntime().maxMemory());
-  }
-
-  /** Lets connections, streams and their messages take a share of that much heap. */
-  public GrpcServer(
-      InetSocketAddress address,
-      @Nullable TlsIdentity identity,
-      List<Frontend> frontends,
       Metrics metrics,
-      long heapBytes)
+      HeapBudget heap)
       throws IOException {
     this.frontends = frontends;
     this.metrics = metrics;
+    long heapBytes = heap.heapBytes();
     Intake intake =
         new Intake(
-            Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP),
+            heap.open(Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP)),
             heapBytes / HEAP_BYTES_PER_OBJECT);
     metrics.gauge(
         "request_bytes", "Of requests that are arriving or unanswered", intake::heldBytes);
-    Outflow outflow = new Outflow(Math.max(MESSAGE_BYTES_MAX, heapBytes / OUTFLOWS_PER_HEAP));
+    Outflow outflow =
+        new Outflow(heap.open(Math.max(MESSAGE_BYTES_MAX, heapBytes / OUTFLOWS_PER_HEAP)));
     metrics.gauge("reply_bytes", "Of replies that clients are behind with", outflow::heldBytes);
     int streamsMax = Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM);
     Places streams = new Places(streamsMax);

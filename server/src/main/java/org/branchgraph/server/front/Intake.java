@@ -9,9 +9,9 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 
 /**
  * Bounds the bytes of clients' messages that a node holds, from the first byte of each until it has
@@ -27,19 +27,19 @@ final class Intake extends ServerStreamTracer.Factory {
 
   private static final Context.Key<Share> SHARE = Context.key("intake");
 
-  private final long largeMax;
   private final long smallMax;
   private final long objectsMax;
   private final long bytesPerObject;
-  private final AtomicLong held = new AtomicLong();
+  private final HeapBudget.Account account;
 
   /** What a message holds: for certain, and beyond that at most. */
   record Weight(long known, long guessed) {}
 
-  Intake(long bytesMax, long objectsMax) {
+  Intake(HeapBudget.Account account, long objectsMax) {
+    this.account = account;
+    long bytesMax = account.limit();
     this.objectsMax = objectsMax;
     bytesPerObject = bytesMax / objectsMax;
-    largeMax = bytesMax;
     smallMax = bytesMax + bytesMax / 4;
   }
 
@@ -49,7 +49,7 @@ final class Intake extends ServerStreamTracer.Factory {
   }
 
   long heldBytes() {
-    return held.get();
+    return account.held();
   }
 
   @Override
@@ -133,7 +133,7 @@ final class Intake extends ServerStreamTracer.Factory {
     private void hold(long more) {
       if (!closed) {
         bytes += more;
-        if (held.addAndGet(more) > (arriving > SMALL_BYTES ? largeMax : smallMax)) {
+        if (account.add(more) > smallMax || (arriving > SMALL_BYTES && account.isOver())) {
           refuse(
               UNAVAILABLE.because("this node holds too many bytes of requests; try again shortly"));
         }
@@ -173,7 +173,7 @@ final class Intake extends ServerStreamTracer.Factory {
     synchronized void release(long dealtWith) {
       if (!closed) {
         bytes -= dealtWith;
-        held.addAndGet(-dealtWith);
+        account.add(-dealtWith);
       }
     }
 

@@ -9,6 +9,7 @@ import io.grpc.Status;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
+import org.branchgraph.core.runtime.HeapBudget;
 
 /**
  * Bounds the bytes of replies that clients have not taken, by resetting the streams that have been
@@ -23,12 +24,11 @@ final class Outflow extends ServerStreamTracer.Factory {
 
   private static final Context.Key<Queue> QUEUE = Context.key("outflow");
 
-  private final long bytesMax;
+  private final HeapBudget.Account account;
   private final SequencedSet<Queue> behind = new LinkedHashSet<>();
-  private long held;
 
-  Outflow(long bytesMax) {
-    this.bytesMax = bytesMax;
+  Outflow(HeapBudget.Account account) {
+    this.account = account;
   }
 
   /** That of the call which is being started. */
@@ -36,8 +36,8 @@ final class Outflow extends ServerStreamTracer.Factory {
     return Objects.requireNonNull(QUEUE.get());
   }
 
-  synchronized long heldBytes() {
-    return held;
+  long heldBytes() {
+    return account.held();
   }
 
   @Override
@@ -53,9 +53,11 @@ final class Outflow extends ServerStreamTracer.Factory {
     if (behind.add(queue)) {
       queue.behindSince = now;
     }
-    held += bytes - queue.counted;
+    account.add(bytes - queue.counted);
     queue.counted = bytes;
-    while (held > bytesMax && now - behind.getFirst().behindSince > PATIENCE_NANOS) {
+    while (!behind.isEmpty()
+        && account.isOver()
+        && now - behind.getFirst().behindSince > PATIENCE_NANOS) {
       Queue slowest = behind.getFirst();
       close(slowest);
       slowest.reset.because("the client does not take its replies");
@@ -64,7 +66,7 @@ final class Outflow extends ServerStreamTracer.Factory {
 
   private synchronized void forget(Queue queue) {
     behind.remove(queue);
-    held -= queue.counted;
+    account.add(-queue.counted);
     queue.counted = 0;
   }
 
