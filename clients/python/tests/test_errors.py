@@ -10,6 +10,7 @@ import branchgraph
 from branchgraph import (
     AlreadyExists,
     Branch,
+    ConditionFailed,
     Conflict,
     Database,
     Denied,
@@ -33,6 +34,12 @@ Work = Callable[[Any], object]
         (NotFound, lambda tx: tx.delete("nobody")),
         (AlreadyExists, lambda tx: tx.create("b", type="T")),
         (StillLinked, lambda tx: tx.delete("b")),
+        (ConditionFailed, lambda tx: tx.require("a", "flow", at_least=2)),
+        (ConditionFailed, lambda tx: tx.require("a", "flow", at_most=0)),
+        (ConditionFailed, lambda tx: tx.require("a", "flow", equals=True)),
+        (ConditionFailed, lambda tx: tx.require("a", "flow", equals=[])),
+        (InvalidArgument, lambda tx: tx.require("a", "flow")),
+        (InvalidArgument, lambda tx: tx.require("a", "flow", at_least="1")),
         (InvalidArgument, lambda tx: tx.delete("root")),
         (InvalidArgument, lambda tx: tx.create("x" * 513)),
         (InvalidArgument, lambda tx: tx.create("")),
@@ -46,6 +53,17 @@ def test_a_refused_edit_commits_nothing(
         tx.set("a", {"flow": 2})
         edit(tx)
     assert props(branch) == {"flow": 1}
+
+
+def test_a_take_succeeds_while_there_is_enough(branch: Branch) -> None:
+    def take(tx: Transaction) -> None:
+        tx.require("a", "flow", at_least=0.75)
+        tx.add("a", {"flow": -0.75})
+
+    branch.run(take, "weak")
+    with pytest.raises(ConditionFailed, match=r"'flow' of 'a' must be at least 0\.75"):
+        branch.run(take, "strong")
+    assert props(branch) == {"flow": 0.25}
 
 
 @pytest.mark.parametrize(

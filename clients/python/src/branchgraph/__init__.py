@@ -22,6 +22,7 @@ from branchgraph._compare import (
 from branchgraph._database import Database, connect
 from branchgraph._errors import (
     AlreadyExists,
+    ConditionFailed,
     Conflict,
     Denied,
     Error,
@@ -38,6 +39,7 @@ from branchgraph._values import Entity, Link, Value
 __all__ = [
     "AlreadyExists",
     "Branch",
+    "ConditionFailed",
     "Conflict",
     "Database",
     "Denied",

@@ -72,6 +72,10 @@ class StillLinked(Error):
     """Another entity links to the one to be deleted. Nothing was committed."""
 
 
+class ConditionFailed(Error):
+    """The `require` that the message names did not hold. Nothing was committed."""
+
+
 class Expired(Error):
     """The stamp is past retention, or the transaction outlived its lease."""
 
@@ -91,6 +95,7 @@ _BY_CODE: dict[int, type[Error]] = {
     graph_pb2.NOT_FOUND: NotFound,
     graph_pb2.ALREADY_EXISTS: AlreadyExists,
     graph_pb2.STILL_LINKED: StillLinked,
+    graph_pb2.CONDITION_FAILED: ConditionFailed,
     graph_pb2.EXPIRED: Expired,
     graph_pb2.INVALID_ARGUMENT: InvalidArgument,
     graph_pb2.DENIED: Denied,

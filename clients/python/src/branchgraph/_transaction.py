@@ -171,6 +171,34 @@ class Transaction:
         """Adds to numeric props; a missing one counts as 0. Adds never conflict with each other."""
         self._edit(Edit(add=_props(id, amounts)))
 
+    def require(
+        self,
+        id: str,
+        prop: str,
+        *,
+        at_least: int | float | None = None,
+        at_most: int | float | None = None,
+        equals: object = None,
+    ) -> None:
+        """Makes the commit raise `ConditionFailed` unless the prop is all that is given.
+
+        It is judged at the commit's stamp, on the value before this transaction's own edits. It
+        reads nothing, so it causes no conflict. Ints and floats compare as numbers. A missing
+        entity or prop, a NaN or a value of another kind fails it.
+        """
+        edit = Edit()
+        condition = edit.require
+        condition.id = text("an id", id)
+        condition.prop = text("a prop's name", prop)
+        for value, into in (
+            (at_least, condition.at_least),
+            (at_most, condition.at_most),
+            (equals, condition.equal_to),
+        ):
+            if value is not None:
+                _values.encode_value(prop, value, into)
+        self._edit(edit)
+
     def set_content(self, id: str, content: bytes) -> None:
         change = SetContent(id=text("an id", id), content=content_bytes(content))
         self._edit(Edit(set_content=change))

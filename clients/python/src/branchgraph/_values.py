@@ -80,7 +80,11 @@ def encode_props(
     for name, value in props.items():
         prop = into.add(name=text("a prop's name", name))
         if value is not None:
-            _encode(name, value, prop.value, in_list=False)
+            encode_value(name, value, prop.value)
+
+
+def encode_value(name: str, value: Any, into: graph_pb2.Value) -> None:
+    _encode(name, value, into, in_list=False)
 
 
 def _encode(name: str, value: Any, into: graph_pb2.Value, in_list: bool) -> None:

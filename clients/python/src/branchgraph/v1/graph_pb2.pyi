@@ -5,6 +5,7 @@ from google.protobuf import message as _message
 from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 ALREADY_EXISTS: ErrorCode
+CONDITION_FAILED: ErrorCode
 CONFLICT: ErrorCode
 DENIED: ErrorCode
 DESCRIPTOR: _descriptor.FileDescriptor

@@ -58,8 +58,22 @@ class Committed(_message.Message):
     unfinished: bool
     def __init__(self, stamp: _Optional[int] = ..., unfinished: bool = ...) -> None: ...
 
+class Condition(_message.Message):
+    __slots__ = ["at_least", "at_most", "equal_to", "id", "prop"]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    EQUAL_TO_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PROP_FIELD_NUMBER: _ClassVar[int]
+    at_least: _graph_pb2.Value
+    at_most: _graph_pb2.Value
+    equal_to: _graph_pb2.Value
+    id: str
+    prop: str
+    def __init__(self, id: _Optional[str] = ..., prop: _Optional[str] = ..., at_least: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., at_most: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., equal_to: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ...) -> None: ...
+
 class Edit(_message.Message):
-    __slots__ = ["add", "create", "delete", "keep", "link", "put", "release", "set", "set_content", "unlink"]
+    __slots__ = ["add", "create", "delete", "keep", "link", "put", "release", "require", "set", "set_content", "unlink"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -67,6 +81,7 @@ class Edit(_message.Message):
     LINK_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
+    REQUIRE_FIELD_NUMBER: _ClassVar[int]
     SET_CONTENT_FIELD_NUMBER: _ClassVar[int]
     SET_FIELD_NUMBER: _ClassVar[int]
     UNLINK_FIELD_NUMBER: _ClassVar[int]
@@ -77,10 +92,11 @@ class Edit(_message.Message):
     link: _graph_pb2.Link
     put: _graph_pb2.Entity
     release: str
+    require: Condition
     set: SetProps
     set_content: SetContent
     unlink: _graph_pb2.Link
-    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ...) -> None: ...
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ...) -> None: ...
 
 class Entities(_message.Message):
     __slots__ = ["cursor", "found", "props_cursor"]

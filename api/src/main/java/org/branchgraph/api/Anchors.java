@@ -4,7 +4,7 @@ package org.branchgraph.api;
 public final class Anchors {
   private Anchors() {}
 
-  /** The entity that an edit changes. */
+  /** The entity that an edit changes or tests. */
   public static String of(Edit edit) {
     return switch (edit.getKindCase()) {
       case CREATE -> edit.getCreate().getId();
@@ -17,6 +17,7 @@ public final class Anchors {
       case DELETE -> edit.getDelete();
       case KEEP -> edit.getKeep();
       case RELEASE -> edit.getRelease();
+      case REQUIRE -> edit.getRequire().getId();
       case KIND_NOT_SET -> "";
     };
   }

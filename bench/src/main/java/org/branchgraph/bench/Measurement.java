@@ -149,7 +149,7 @@ final class Measurement {
     if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
       timeQuietForks(scenarios, tally);
     }
-    result.putTraffic(tally);
+    result.putTraffic(tally, workload.strong().oneRequest());
     result.putSpending(spending, tally.get(Sum.COMMITS));
     result.put("fork_all_seconds", scenarios.forkSeconds());
     check(scenarios, audit);

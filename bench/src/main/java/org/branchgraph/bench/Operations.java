@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Sum;
+import org.branchgraph.client.Condition;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Operations {
   private static final int UPSTREAM_ENTITIES = 1_000;
   private static final String HUB_LINK = "reports";
+
+  /** Transfers that read may overdraw, so those that do not must be let to do the same work. */
+  private static final Condition WITHIN_CREDIT = Condition.atLeast(-1_000_000_000_000L);
 
   private final Workload workload;
   private final Draws draws;
@@ -150,8 +154,10 @@ final class Operations {
             Isolation.STRONG,
             tx -> {
               attempts.incrementAndGet();
-              return tx.getManyAsync(ids, false)
-                  .thenCompose(found -> commitTransfer(tx, transfer, found));
+              return strong.oneRequest()
+                  ? commitUnread(tx, transfer, ids)
+                  : tx.getManyAsync(ids, false)
+                      .thenCompose(found -> commitTransfer(tx, transfer, found));
             })
         .handle(
             (stamp, error) -> {
@@ -190,8 +196,21 @@ final class Operations {
       long amount = Basin.amountOf(entities.get(i)) + transfer.change(i);
       tx.set(entities.get(i).id(), Map.of(Basin.AMOUNT, amount));
     }
+    return linkAndCommit(tx, transfer);
+  }
+
+  private static CompletableFuture<Long> commitUnread(
+      Transaction tx, Transfer transfer, List<String> ids) {
+    ids.forEach(id -> tx.require(id, Basin.AMOUNT, WITHIN_CREDIT));
+    for (int i = 0; i < transfer.writes; i++) {
+      tx.add(ids.get(i), Map.of(Basin.AMOUNT, transfer.change(i)));
+    }
+    return linkAndCommit(tx, transfer);
+  }
+
+  private static CompletableFuture<Long> linkAndCommit(Transaction tx, Transfer transfer) {
     if (transfer.hub != null) {
-      tx.link(entities.getFirst().id(), HUB_LINK, transfer.hub);
+      tx.link(Basin.id(transfer.entities[0]), HUB_LINK, transfer.hub);
     }
     return tx.commitAsync();
   }

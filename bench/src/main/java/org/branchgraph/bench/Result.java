@@ -46,13 +46,14 @@ public final class Result {
     figures.merge(name, amount, (sum, more) -> (Long) sum + (Long) more);
   }
 
-  void putTraffic(Tally tally) {
+  void putTraffic(Tally tally, boolean oneRequest) {
     put("commits_per_second", tally.perSecond(Sum.COMMITS));
     put("reads_per_second", tally.perSecond(Sum.READS));
     Map<String, Object> latencies = new LinkedHashMap<>();
     for (Kind kind : Kind.values()) {
       if (kind != Kind.UPSTREAM || tally.count(kind) > 0) {
-        latencies.put(Tally.nameOf(kind), latency(tally, kind));
+        String suffix = oneRequest && kind == Kind.STRONG ? "_one_request" : "";
+        latencies.put(Tally.nameOf(kind) + suffix, latency(tally, kind));
       }
     }
     put("latency_ms", latencies);

@@ -157,7 +157,7 @@ public record Workload(
     }
   }
 
-  public record Strong(int reads, int writes, double hubLinkShare) {
+  public record Strong(int reads, int writes, double hubLinkShare, @Omissible boolean oneRequest) {
     public Strong {
       within("strong.writes", writes, 0, reads);
       within("strong.hub_link_share", hubLinkShare, 0, 1);

@@ -23,6 +23,8 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Revision;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.Condition;
+import org.branchgraph.client.ConditionFailedException;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.Database;
@@ -131,6 +133,8 @@ class JavaClientTest {
     assertRefused(NotFoundException.class, tx -> tx.link("a", "to", "nobody"));
     assertRefused(AlreadyExistsException.class, tx -> tx.create("b", "", Map.of()));
     assertRefused(StillLinkedException.class, tx -> tx.delete("b"));
+    assertRefused(
+        ConditionFailedException.class, tx -> tx.require("a", "flow", Condition.between(2, 3.5)));
     assertRefused(InvalidArgumentException.class, tx -> tx.delete("root"));
     assertRefused(
         ConflictException.class,
@@ -196,6 +200,18 @@ class JavaClientTest {
     db.deleteBranch(wet.name());
     assertThat(db.branches()).extracting(Branch::name).contains("main").doesNotContain(wet.name());
     assertThat(flow(db.undeleteBranch(wet.name()))).isEqualTo(9);
+  }
+
+  @Test
+  void aCommitGoesThroughIfItsConditionsHoldBeforeItsEdits() {
+    write(
+        branch,
+        tx -> {
+          tx.add("a", Map.of("flow", 4));
+          tx.require("a", "flow", Condition.equalTo(1));
+          tx.require("a", "flow", Condition.between(0.5, 1));
+        });
+    assertThat(flow(branch)).isEqualTo(5);
   }
 
   private void assertRefused(Class<? extends Exception> error, Consumer<Transaction> edits) {

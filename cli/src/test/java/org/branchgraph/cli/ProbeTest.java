@@ -21,6 +21,13 @@ class ProbeTest {
   }
 
   @Test
+  void aCrowdEmptiesAReservoirWithoutOverdrawingIt() {
+    JsonNode figures = Cli.json("probe", "reservoir", "--period", "500ms");
+
+    assertThat(figures.get("256_takers_per_second").asDouble()).isPositive();
+  }
+
+  @Test
   void onlyTheChangedRecordsOfEachSyncTravel() {
     JsonNode figures = Cli.json("probe", "sync", "--scale", "0.005");
 

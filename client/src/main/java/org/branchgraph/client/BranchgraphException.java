@@ -54,6 +54,7 @@ public class BranchgraphException extends RuntimeException {
       case NOT_FOUND -> new NotFoundException(message);
       case ALREADY_EXISTS -> new AlreadyExistsException(message);
       case STILL_LINKED -> new StillLinkedException(message);
+      case CONDITION_FAILED -> new ConditionFailedException(message);
       case EXPIRED -> new ExpiredException(message);
       case INVALID_ARGUMENT -> new InvalidArgumentException(message);
       case DENIED -> new DeniedException(message);

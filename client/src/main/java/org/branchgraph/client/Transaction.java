@@ -166,6 +166,15 @@ public final class Transaction implements AutoCloseable {
     edit(Edit.newBuilder().setAdd(Edits.props(id, amounts)).build());
   }
 
+  /**
+   * Makes the commit fail with {@link ConditionFailedException} unless the prop meets the condition
+   * at the commit's stamp, before this transaction's own edits. It reads nothing, so it causes no
+   * conflict.
+   */
+  public void require(String id, String prop, Condition condition) {
+    edit(Edit.newBuilder().setRequire(condition.on(id, prop)).build());
+  }
+
   public void setContent(String id, ByteString content) {
     var set = SetContent.newBuilder().setId(Edits.id(id)).setContent(Edits.content(content));
     edit(Edit.newBuilder().setSetContent(set).build());

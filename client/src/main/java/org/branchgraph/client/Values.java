@@ -69,7 +69,7 @@ public final class Values {
     return text;
   }
 
-  private static Value encode(String name, @Nullable Object value) {
+  static Value encode(String name, @Nullable Object value) {
     if (value == null) {
       return Value.getDefaultInstance();
     }

@@ -8,6 +8,7 @@ import org.branchgraph.local.ClusterSpec;
 /** The probes. Each works on fresh clusters, checks its answers, and returns named figures. */
 public enum Probe {
   COUNTER(setting -> CounterProbe.run(setting.database(), setting.period())),
+  RESERVOIR(setting -> ReservoirProbe.run(setting.database(), setting.period())),
   FORKS(setting -> ForkProbe.run(setting.database(), setting.period())),
   DEPTH(setting -> ReadProbes.depth(setting.database(), setting.period())),
   VERSIONS(setting -> ReadProbes.versions(setting.database(), setting.period())),

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.branchgraph.api.Condition;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Link;
@@ -90,6 +91,7 @@ public final class Limits {
       case DELETE -> checkDeletable(edit.getDelete());
       case KEEP -> checkId(edit.getKeep());
       case RELEASE -> checkId(edit.getRelease());
+      case REQUIRE -> checkCondition(edit.getRequire());
       case KIND_NOT_SET -> throw INVALID_ARGUMENT.because("an edit is empty or of unknown kind");
     }
   }
@@ -146,10 +148,26 @@ public final class Limits {
     }
   }
 
+  private static void checkCondition(Condition condition) {
+    Prop equal =
+        Prop.newBuilder().setName(condition.getProp()).setValue(condition.getEqualTo()).build();
+    checkProps(condition.getId(), List.of(equal));
+    String subject = Values.subject(condition.getId(), condition.getProp());
+    if ((condition.hasAtLeast() && !Values.isNumber(condition.getAtLeast()))
+        || (condition.hasAtMost() && !Values.isNumber(condition.getAtMost()))) {
+      throw INVALID_ARGUMENT.because("a bound on " + subject + " must be a number");
+    } else if (condition.hasEqualTo()
+        ? Values.isMissing(condition.getEqualTo())
+        : !condition.hasAtLeast() && !condition.hasAtMost()) {
+      throw INVALID_ARGUMENT.because(
+          "the condition on " + subject + " needs a bound, or a value to equal");
+    }
+  }
+
   private static void checkAmounts(SetProps add) {
     checkProps(add.getId(), add.getPropsList());
     for (Prop prop : add.getPropsList()) {
-      if (!prop.getValue().hasInteger() && !prop.getValue().hasReal()) {
+      if (!Values.isNumber(prop.getValue())) {
         throw INVALID_ARGUMENT.because(
             "only a number can be added to prop '%s' of '%s'"
                 .formatted(prop.getName(), add.getId()));

@@ -32,7 +32,8 @@ public final class Failure extends RuntimeException {
     /** Nothing was done: the network keeps this node from every replica that is fresh enough. */
     CUT_OFF(ErrorCode.UNAVAILABLE),
     /** Nothing was done: an entity's props must be measured before more are set. */
-    NEAR_LIMIT(ErrorCode.INTERNAL);
+    NEAR_LIMIT(ErrorCode.INTERNAL),
+    CONDITION_FAILED(ErrorCode.CONDITION_FAILED);
 
     private final ErrorCode code;
 

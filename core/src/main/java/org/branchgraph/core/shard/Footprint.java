@@ -1,5 +1,9 @@
 package org.branchgraph.core.shard;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -9,19 +13,25 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request reads and writes, coarsely: which parts, at which positions. Writes never clash
  * with writes, since the higher stamp wins, so any number of commits can link to a hub at once.
+ * Conditions and adds are known prop by prop.
  */
 final class Footprint {
   private static final int WRITE_SHIFT = 16;
   private static final int ALL_PARTS = (1 << WRITE_SHIFT) - 1;
+
+  private static final int PROP_WRITTEN = 1 << WRITE_SHIFT << Part.PROP.code();
 
   private record Range(long first, long last) {}
 
@@ -31,6 +41,12 @@ final class Footprint {
   /** Reads that pass over many entities. */
   private final List<Range> scans = new ArrayList<>(0);
 
+  /** By their keys. */
+  private Map<ByteString, PropOperation> operations = Map.of();
+
+  private ListMultimap<Long, PropOperation> operationsByPosition = ImmutableListMultimap.of();
+  private List<Version> writes = List.of();
+  private @Nullable Map<ByteString, Version> writesByKey;
   private Long2LongMap propBytes = Long2LongMaps.EMPTY_MAP;
   private long first = Long.MAX_VALUE;
   private long last = Long.MIN_VALUE;
@@ -69,7 +85,50 @@ final class Footprint {
         footprint.addPropBytes(position, write.getSerializedSize());
       }
     }
+    footprint.writes = request.getWritesList();
+    if (request.getOperationsCount() > 0) {
+      footprint.operate(request.getOperationsList());
+    }
     return footprint;
+  }
+
+  private void operate(List<PropOperation> all) {
+    operations = Maps.uniqueIndex(all, PropOperation::getKey);
+    operationsByPosition = Multimaps.index(all, each -> Keys.position(layer, each.getKey()));
+    for (Map.Entry<Long, PropOperation> each : operationsByPosition.entries()) {
+      add(each.getKey(), 1 << Part.HEADER.code());
+      if (each.getValue().getAmountsCount() > 0) {
+        add(each.getKey(), PROP_WRITTEN);
+        addPropBytes(each.getKey(), each.getValue().getKey().size() + Values.NUMBER_BYTES_MAX);
+      }
+    }
+  }
+
+  boolean hasOperations() {
+    return !operations.isEmpty();
+  }
+
+  @Nullable PropOperation operationOn(ByteString key) {
+    return operations.get(key);
+  }
+
+  /** What it stores under the key, whatever is there. */
+  @Nullable Version writeOf(ByteString key) {
+    if (writesByKey == null) {
+      writesByKey = Maps.uniqueIndex(writes, Version::getKey);
+    }
+    return writesByKey.get(key);
+  }
+
+  boolean operatesOnWritesOf(Footprint other, long position) {
+    return hasOperations()
+        && !other.writes.isEmpty()
+        && operationsByPosition.get(position).stream()
+            .anyMatch(each -> other.writeOf(each.getKey()) != null);
+  }
+
+  boolean touchesPropsAt(long position) {
+    return (parts.get(position) & PROP_WRITTEN) != 0 || operationsByPosition.containsKey(position);
   }
 
   LongSet positions() {

@@ -8,14 +8,17 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -81,16 +84,55 @@ final class Leader {
       }
       reservations.release(footprint, request.getClaim());
     }
+    if (footprint.hasOperations()) {
+      return evaluate(request, footprint);
+    }
+    request.getChecksList().forEach(check -> validate(request, check));
+    return append(request, footprint, Map.of());
+  }
+
+  /** Goes on with a commit that has conditions or adds. */
+  private long evaluate(CommitRequest request, Footprint footprint) {
+    Escrow escrow = new Escrow(replica, request);
+    Map<ByteString, Version> sums;
+    try {
+      request.getChecksList().forEach(check -> validate(request, check));
+      escrow.checkConditions();
+      sums = escrow.sums();
+    } catch (Failure refusal) {
+      // It rests on commands that could yet be lost, and on there being no later leader.
+      throw proposer.nextEntry().settle() == null
+          ? refusal
+          : WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
+    }
+    if (request.getParticipantsCount() > 0) {
+      return append(request, footprint, Map.of());
+    } else if (escrow.addingBefore(Long.MAX_VALUE) == null) {
+      return append(request, footprint, sums);
+    }
+    // Its sums depend on undecided prepares, so it joins them, as a prepare that is sure to commit.
+    long stamp =
+        append(request.toBuilder().addParticipants(replica.id()).build(), footprint, Map.of());
+    replica.lane.spawn(
+        () -> {
+          decide(Attempt.of(request).decided(stamp));
+          return Done.DONE;
+        });
+    return stamp;
+  }
+
+  private long append(CommitRequest request, Footprint footprint, Map<ByteString, Version> sums) {
     long stamp = proposer.issue(Math.max(request.getAfter(), request.getId().getSent()));
     Locks.Hold hold = locks.take(request, footprint, stamp);
+    hold.sums = sums;
     replica.load().noteCommit(footprint);
-    Promise<Done> applied = proposer.append(command(request, stamp));
+    Promise<Done> applied = proposer.append(command(request, stamp, sums.values()));
     applied.onDone(unused -> locks.release(hold));
     applied.await();
     return stamp;
   }
 
-  /** Returns when the request passes every check and nothing pending could change that. */
+  /** Returns when its reads hold, and nothing pending could change that or its checks. */
   private void admit(CommitRequest request, Footprint footprint, boolean closes) {
     Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
     for (boolean first = true; ; first = false) {
@@ -114,11 +156,13 @@ final class Leader {
         continue;
       }
       Locks.Hold obstacle = locks.clashing(footprint, unused -> true);
+      if (obstacle == null && footprint.hasOperations()) {
+        obstacle = new Escrow(replica, request).obstacle();
+      }
       if (obstacle == null) {
-        request.getChecksList().forEach(check -> validate(request, check));
         return;
       }
-      if (mustYield(request, footprint)) {
+      if (mustYield(request, footprint, obstacle)) {
         if (!reservations.hasTurn(footprint, request.getClaim())) {
           throw LOCKED.because("an older transaction holds a lock");
         }
@@ -126,6 +170,7 @@ final class Leader {
         patience = patience.within(GRACE_MILLIS);
       }
       obstacle.hasWaiter = true;
+      obstacle.contested |= footprint.hasOperations() || obstacle.footprint.hasOperations();
       if (!proposer.awaitEasing(obstacle, patience)) {
         throw LOCKED.because("timed out waiting for a lock");
       }
@@ -133,16 +178,15 @@ final class Leader {
   }
 
   /** A prepare waits long only for younger or decided ones, so no two wait for each other. */
-  private boolean mustYield(CommitRequest request, Footprint footprint) {
+  private boolean mustYield(CommitRequest request, Footprint footprint, Locks.Hold obstacle) {
     Claim mine = request.getClaim();
+    Predicate<Locks.Hold> isAhead =
+        hold ->
+            hold.claim != null
+                && hold.guardsReads()
+                && (hold.isDeferred() || Claims.OLDEST_FIRST.compare(hold.claim, mine) < 0);
     return request.getParticipantsCount() > 0
-        && locks.clashing(
-                footprint,
-                hold ->
-                    hold.claim != null
-                        && hold.guardsReads()
-                        && Claims.OLDEST_FIRST.compare(hold.claim, mine) < 0)
-            != null;
+        && (isAhead.test(obstacle) || locks.clashing(footprint, isAhead) != null);
   }
 
   private void requireWelcome(CommitRequest request) {
@@ -204,7 +248,7 @@ final class Leader {
     return Messages.exists(records) ? PageCursor.of(records).isLive() : check.getInherited();
   }
 
-  private static Command command(CommitRequest request, long stamp) {
+  private static Command command(CommitRequest request, long stamp, Collection<Version> sums) {
     Command.Builder command = Command.newBuilder();
     if (request.getParticipantsCount() > 0) {
       return command.setPrepare(Prepared.newBuilder().setRequest(request).setStamp(stamp)).build();
@@ -217,15 +261,48 @@ final class Leader {
                 .setAttempt(request.getAttempt())
                 .setStamp(stamp)
                 .setStage(request.getStage())
-                .addAllWrites(request.getWritesList()))
+                .addAllWrites(request.getWritesList())
+                .addAllWrites(sums))
         .build();
   }
 
   /** Whoever takes the locks next must stamp above this commit, even if it only read here. */
   void decide(Decision decision) {
     proposer.witness(decision.getStamp());
-    state.prepares.decide(new Attempt(decision.getId(), decision.getAttempt()));
-    proposer.append(Command.newBuilder().setDecision(decision).build()).await();
+    Decision.Builder logged = decision.toBuilder();
+    Prepares.Undecided prepare =
+        state.prepares.get(new Attempt(decision.getId(), decision.getAttempt()));
+    if (prepare != null) {
+      if (decision.getStamp() != 0 && prepare.hold().footprint.hasOperations()) {
+        logged.addAllSums(sumsInOrder(prepare, decision.getStamp()));
+      }
+      prepare.hold().decide();
+    }
+    proposer.append(Command.newBuilder().setDecision(logged).build()).await();
+  }
+
+  /** Waits for the adds that come before a prepare's. Empty if its decision is logged already. */
+  private Collection<Version> sumsInOrder(Prepares.Undecided prepare, long stamp) {
+    Locks.Hold hold = prepare.hold();
+    CommitRequest request = prepare.prepared().getRequest();
+    Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
+    while (hold.guardsReads()
+        && state.layer(request.getLayer()).getLife() != LayerState.Life.DROPPED) {
+      requireLeading();
+      if (hold.committedAt == 0) {
+        hold.committedAt = stamp;
+        hold.defer();
+      }
+      Escrow escrow = new Escrow(replica, request);
+      Locks.Hold earlier = escrow.addingBefore(stamp);
+      if (earlier == null) {
+        hold.sums = escrow.sums();
+        return hold.sums.values();
+      }
+      earlier.eased().await(patience, "an earlier transaction's decision");
+    }
+    requireLeading();
+    return List.of();
   }
 
   /** Closes the door on a commit, and then says how far it had come. */
@@ -245,7 +322,7 @@ final class Leader {
     Fate.Builder fate = Fate.newBuilder().setShard(shard);
     for (Prepared each : state.prepares.of(id)) {
       Prepared.Builder brief = each.toBuilder();
-      brief.getRequestBuilder().clearWrites().clearReads().clearChecks();
+      brief.getRequestBuilder().clearWrites().clearReads().clearChecks().clearOperations();
       fate.addPrepared(brief);
     }
     Decision committed = replica.outcomes.submit(refusal).await().get(id);

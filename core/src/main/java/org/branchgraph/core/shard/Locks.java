@@ -1,13 +1,16 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,15 @@ final class Locks {
     /** Some commit waits until this one is {@link #eased}. */
     boolean hasWaiter;
 
+    /** That commit waits over a condition or an add, so newcomers to these props wait behind it. */
+    boolean contested;
+
+    /** The commit's own stamp, once this leader knows it; else 0. */
+    long committedAt;
+
+    /** What its adds came to, by key, once they are in the log. */
+    Map<ByteString, Version> sums = Map.of();
+
     /** For a prepare: ends when this leader learns its decision, or else with the release. */
     private Promise<Done> decided;
 
@@ -34,6 +46,7 @@ final class Locks {
       this.footprint = footprint;
       this.stamp = stamp;
       this.claim = claim;
+      committedAt = claim == null ? stamp : 0;
       decided = claim == null ? released : new Promise<>();
     }
 
@@ -50,9 +63,22 @@ final class Locks {
       return guardsReads() ? decided : released;
     }
 
+    /** It is committed, but its sums depend on prepares that may come before it. */
+    boolean isDeferred() {
+      return guardsReads() && committedAt != 0;
+    }
+
+    /** Wakes the waiters, since those that are prepares must not wait for it any longer. */
+    void defer() {
+      Promise<Done> before = decided;
+      decided = new Promise<>();
+      before.complete(Done.DONE);
+    }
+
     /** The leader must stamp above the decision from now on. */
     void decide() {
       hasWaiter &= decided.isDone();
+      contested &= hasWaiter;
       decided.complete(Done.DONE);
     }
   }
@@ -97,8 +123,10 @@ final class Locks {
   /** A new term's clock knows nothing of the decisions that an earlier one failed to log. */
   void forgetDecisions() {
     for (Hold hold : all) {
-      if (hold.claim != null && hold.decided.isDone()) {
-        hold.decided = new Promise<>();
+      if (hold.claim != null) {
+        hold.defer();
+        hold.committedAt = 0;
+        hold.sums = Map.of();
       }
     }
   }
@@ -115,7 +143,11 @@ final class Locks {
       for (Hold hold : at(position)) {
         boolean clashes =
             footprint.readsWritesOf(hold.footprint, position)
-                || (hold.guardsReads() && hold.footprint.readsWritesOf(footprint, position));
+                || (hold.claim != null && footprint.operatesOnWritesOf(hold.footprint, position))
+                || (hold.contested && footprint.touchesPropsAt(position))
+                || (hold.guardsReads()
+                    && (hold.footprint.readsWritesOf(footprint, position)
+                        || hold.footprint.operatesOnWritesOf(footprint, position)));
         if (clashes && counts.test(hold)) {
           return hold;
         }
@@ -149,7 +181,7 @@ final class Locks {
     return bytes;
   }
 
-  private List<Hold> at(long position) {
+  List<Hold> at(long position) {
     return byPosition.getOrDefault(position, List.of());
   }
 

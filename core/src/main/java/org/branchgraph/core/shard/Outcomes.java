@@ -46,8 +46,13 @@ public final class Outcomes {
 
   long settle(Prepared prepared, Deadline deadline) {
     CommitRequest request = prepared.getRequest();
-    return settle(
-        Attempt.of(request), request.getParticipantsList(), prepared.getStamp(), deadline);
+    Attempt attempt = Attempt.of(request);
+    long stamp = settle(attempt, request.getParticipantsList(), prepared.getStamp(), deadline);
+    if (request.getParticipantsCount() == 1) {
+      // A leader prepared it on its own account, and did not get to log the decision.
+      announce(attempt.decided(stamp), request.getParticipantsList());
+    }
+    return stamp;
   }
 
   /** Settles all attempts of a commit. Each of them had the holder of the anchor take part. */

@@ -58,12 +58,8 @@ final class Prepares {
     return prepared;
   }
 
-  /** Lets writers of what it read go ahead, while its decision is being logged. */
-  void decide(Attempt attempt) {
-    Undecided prepared = byAttempt.get(attempt);
-    if (prepared != null) {
-      prepared.hold().decide();
-    }
+  @Nullable Undecided get(Attempt attempt) {
+    return byAttempt.get(attempt);
   }
 
   void clear() {

@@ -198,7 +198,9 @@ final class ShardState {
       if (decision.getStamp() != 0) {
         CommitRequest request = decided.getRequest();
         stages.commit(request.getStage(), decision.getStamp(), batch);
-        commit(request.getLayer(), attempt, decision.getStamp(), request.getWritesList());
+        List<Version> writes = new ArrayList<>(request.getWritesList());
+        writes.addAll(decision.getSumsList());
+        commit(request.getLayer(), attempt, decision.getStamp(), writes);
       }
     }
 

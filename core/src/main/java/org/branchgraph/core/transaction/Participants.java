@@ -23,7 +23,8 @@ final class Participants {
     if (only != null) {
       return Map.of(only.getId(), whole);
     }
-    CommitRequest shell = whole.toBuilder().clearChecks().clearReads().clearWrites().build();
+    CommitRequest shell =
+        whole.toBuilder().clearChecks().clearReads().clearWrites().clearOperations().build();
     SortedMap<Integer, CommitRequest.Builder> parts = new TreeMap<>();
     Function<Integer, CommitRequest.Builder> partOf =
         shard -> parts.computeIfAbsent(shard, unused -> shell.toBuilder());
@@ -34,6 +35,7 @@ final class Participants {
     }
     whole.getChecksList().forEach(check -> holderOf.apply(check.getKey()).addChecks(check));
     whole.getWritesList().forEach(write -> holderOf.apply(write.getKey()).addWrites(write));
+    whole.getOperationsList().forEach(each -> holderOf.apply(each.getKey()).addOperations(each));
     for (Reads reads : whole.getReadsList()) {
       split(map, layer, reads).forEach((shard, part) -> partOf.apply(shard).addReads(part));
     }

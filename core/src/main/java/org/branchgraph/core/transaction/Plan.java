@@ -1,6 +1,7 @@
 package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.NEAR_LIMIT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 
@@ -38,14 +39,17 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.shard.PropOperation;
 import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns edits into the records to write and the entities that must, or must not, exist. Most edits
- * are blind; a delete, an add and a put depend on what is there, and read it from the source.
+ * are blind. A delete and a put depend on what is there, and read it from the source, as does an
+ * add that is not left to the leader.
  */
 final class Plan {
   /** Something that a transaction was asked to do. */
@@ -83,6 +87,7 @@ final class Plan {
   private final Map<String, Integer> cleared = new LinkedHashMap<>();
 
   private long deleteBytes;
+  private @Nullable PropOperations operations;
 
   /**
    * @param deleteBytes the memory for the tombstones of deletes; beyond it, entities are {@link
@@ -92,6 +97,19 @@ final class Plan {
     this.deleteBytes = deleteBytes;
     this.source = source;
     this.binding = binding;
+  }
+
+  /** Leaves the conditions, and the adds that they can take, to these. A preview has none. */
+  void delegateTo(PropOperations delegate) {
+    operations = delegate;
+  }
+
+  List<PropOperation> operations(RecordSource inherited) {
+    return operations == null ? List.of() : operations.build(inherited);
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty() && expected.isEmpty() && (operations == null || operations.isEmpty());
   }
 
   Collection<Version> writes() {
@@ -175,6 +193,9 @@ final class Plan {
    * records of removed props where they hide nothing, since they would pile up.
    */
   void measure(List<String> ids) {
+    if (operations != null && ids.stream().anyMatch(operations::addsTo)) {
+      throw NEAR_LIMIT.because("the sums must be known to be measured");
+    }
     SpanReader reader =
         new SpanReader(
             Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.PROP)), source::read);
@@ -230,12 +251,15 @@ final class Plan {
     }
   }
 
-  private static @Nullable Span dependency(Edit edit) {
+  private @Nullable Span dependency(Edit edit) {
     return switch (edit.getKindCase()) {
       case DELETE -> Spans.entity(edit.getDelete(), Part.HEADER, Part.IN);
-      case ADD -> Spans.entity(edit.getAdd().getId(), Part.HEADER, Part.CONTENT);
+      case ADD ->
+          undelegated(edit.getAdd()).isEmpty()
+              ? null
+              : Spans.entity(edit.getAdd().getId(), Part.HEADER, Part.CONTENT);
       case PUT -> Spans.entity(edit.getPut().getId(), Part.HEADER, Part.CONDEMNED);
-      case CREATE, SET, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE, KIND_NOT_SET -> null;
+      case CREATE, SET, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE, REQUIRE, KIND_NOT_SET -> null;
     };
   }
 
@@ -254,6 +278,11 @@ final class Plan {
       case PUT -> put(edit.getPut(), found);
       case KEEP -> keep(edit.getKeep(), true);
       case RELEASE -> keep(edit.getRelease(), false);
+      case REQUIRE -> {
+        if (operations != null) {
+          operations.require(edit.getRequire());
+        }
+      }
       case KIND_NOT_SET -> throw new IllegalArgumentException("an empty edit");
     }
   }
@@ -341,9 +370,24 @@ final class Plan {
   }
 
   private void add(SetProps amounts, Page found) {
-    Entity entity = look(amounts.getId(), found);
-    List<Prop> props = entity == null ? List.of() : entity.getPropsList();
-    set(amounts.getId(), Props.sums(amounts.getId(), props, amounts.getPropsList()));
+    String id = amounts.getId();
+    List<Prop> own = undelegated(amounts);
+    Entity entity = own.isEmpty() ? null : look(id, found);
+    set(id, Props.sums(id, entity == null ? List.of() : entity.getPropsList(), own));
+    for (Prop amount : amounts.getPropsList()) {
+      if (operations != null && operations.canAdd(id, amount.getName())) {
+        operations.add(id, amount);
+        propBytes.merge(
+            id, (long) Keys.prop(id, amount.getName()).size() + Values.NUMBER_BYTES_MAX, Long::sum);
+      }
+    }
+  }
+
+  private List<Prop> undelegated(SetProps amounts) {
+    PropOperations delegate = operations;
+    return amounts.getPropsList().stream()
+        .filter(amount -> delegate == null || !delegate.canAdd(amounts.getId(), amount.getName()))
+        .toList();
   }
 
   private void put(Entity wanted, Page page) {

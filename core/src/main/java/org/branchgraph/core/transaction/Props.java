@@ -13,12 +13,11 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.runtime.Failure;
 
 /** Works out which props to set, for edits that depend on the present values. */
 final class Props {
-  private static final Value ZERO = Value.newBuilder().setInteger(0).build();
-
   private static final int NAMED_MAX = 20;
 
   private Props() {}
@@ -41,7 +40,12 @@ final class Props {
     return amounts.stream()
         .map(
             amount -> {
-              Value sum = sum(id, amount, values.getOrDefault(amount.getName(), ZERO));
+              Value sum =
+                  Values.sum(
+                      id,
+                      amount.getName(),
+                      values.getOrDefault(amount.getName(), Values.MISSING),
+                      amount.getValue());
               values.put(amount.getName(), sum);
               return amount.toBuilder().setValue(sum).build();
             })
@@ -61,31 +65,5 @@ final class Props {
     return INVALID_ARGUMENT.because(
         "the props of '%s' are too large to read at once, and the limit is 16 MiB; upgrade the client to read it, and remove some. Among them are %s"
             .formatted(id, names));
-  }
-
-  private static Value sum(String id, Prop amount, Value value) {
-    String subject = "prop '" + amount.getName() + "' of '" + id + "'";
-    if (!value.hasInteger() && !value.hasReal()) {
-      throw INVALID_ARGUMENT.because(subject + " is no number, so nothing can be added to it");
-    } else if (value.hasReal() || amount.getValue().hasReal()) {
-      double present = asReal(value);
-      double added = asReal(amount.getValue());
-      if (Double.isInfinite(present + added)
-          && Double.isFinite(present)
-          && Double.isFinite(added)) {
-        throw INVALID_ARGUMENT.because(subject + " would not fit in a double");
-      }
-      return Value.newBuilder().setReal(present + added).build();
-    }
-    try {
-      long sum = Math.addExact(value.getInteger(), amount.getValue().getInteger());
-      return Value.newBuilder().setInteger(sum).build();
-    } catch (ArithmeticException overflow) {
-      throw INVALID_ARGUMENT.because(subject + " would not fit in 64 bits");
-    }
-  }
-
-  private static double asReal(Value number) {
-    return number.hasReal() ? number.getReal() : (double) number.getInteger();
   }
 }

@@ -209,8 +209,11 @@ public final class Transaction {
       StrongSnapshot basis = new StrongSnapshot(layers, queued, after(), false);
       try {
         Plan plan = new Plan(spans -> basis.read(spans, 0, false, deadline), true, DELETE_BYTES);
+        if (PropOperations.areAmong(steps)) {
+          plan.delegateTo(new PropOperations(steps, !nearLimit));
+        }
         plan.add(steps);
-        if (plan.writes().isEmpty() && plan.expected().isEmpty()) {
+        if (plan.isEmpty()) {
           requireReadsHold(basis.stamp());
           return basis.stamp();
         }
@@ -281,9 +284,9 @@ public final class Transaction {
 
   private CommitRequest.Builder request(
       CommitId id, Plan plan, StrongSnapshot basis, boolean nearLimit) {
+    RecordSource inherited = spans -> layers.inherited(spans, 0, false, deadline).await();
     // First, since it may read and write.
-    List<Check> checks =
-        Checks.of(plan, spans -> layers.inherited(spans, 0, false, deadline).await(), nearLimit);
+    List<Check> checks = Checks.of(plan, inherited, nearLimit);
     CommitRequest.Builder request =
         CommitRequest.newBuilder()
             .setLayer(branch().getId())
@@ -292,6 +295,7 @@ public final class Transaction {
             .setAfter(Math.max(after(), Math.max(snapshot.stamp(), basis.stamp())))
             .setClaim(claim)
             .addAllChecks(checks)
+            .addAllOperations(plan.operations(inherited))
             .addAllWrites(plan.writes());
     if (basis.stamp() != 0) {
       request.addReads(basis.reads());

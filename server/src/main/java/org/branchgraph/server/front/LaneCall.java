@@ -133,7 +133,7 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
       case OUTCOME_UNKNOWN -> Status.UNKNOWN;
       case NOT_FOUND -> Status.NOT_FOUND;
       case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
-      case STILL_LINKED -> Status.FAILED_PRECONDITION;
+      case STILL_LINKED, CONDITION_FAILED -> Status.FAILED_PRECONDITION;
       case EXPIRED -> Status.OUT_OF_RANGE;
       case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
       case DENIED -> Status.PERMISSION_DENIED;

@@ -2,6 +2,7 @@ package org.branchgraph.sim.client;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import org.branchgraph.api.Condition;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Link;
@@ -30,6 +31,22 @@ public interface Edits {
 
   default void add(String id, Map<String, ?> amounts) {
     edit(Edit.newBuilder().setAdd(props(id, amounts)).build());
+  }
+
+  default void requireAtLeast(String id, String prop, Number bound) {
+    require(id, prop, Condition.newBuilder().setAtLeast(Props.toValue(bound)));
+  }
+
+  default void requireAtMost(String id, String prop, Number bound) {
+    require(id, prop, Condition.newBuilder().setAtMost(Props.toValue(bound)));
+  }
+
+  default void requireEqual(String id, String prop, Object value) {
+    require(id, prop, Condition.newBuilder().setEqualTo(Props.toValue(value)));
+  }
+
+  private void require(String id, String prop, Condition.Builder terms) {
+    edit(Edit.newBuilder().setRequire(terms.setId(id).setProp(prop)).build());
   }
 
   default void setContent(String id, ByteString content) {

@@ -30,7 +30,7 @@ public final class Props {
     return values;
   }
 
-  private static Value toValue(Object value) {
+  public static Value toValue(Object value) {
     Value.Builder builder = Value.newBuilder();
     return switch (value) {
       case Value given -> given;
@@ -47,7 +47,7 @@ public final class Props {
     };
   }
 
-  private static Object fromValue(Value value) {
+  public static Object fromValue(Value value) {
     return switch (value.getKindCase()) {
       case FLAG -> value.getFlag();
       case INTEGER -> value.getInteger();

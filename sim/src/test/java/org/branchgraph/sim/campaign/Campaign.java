@@ -67,7 +67,8 @@ final class Campaign {
     cluster = SimCluster.start(world, spec);
     main = cluster.client().branch("main");
     branching = new Branching(main);
-    workloads.addAll(List.of(new Ring(), new Reservoirs(), new Sluices(), new Churn(), garbage));
+    workloads.addAll(
+        List.of(new Ring(), new Reservoirs(), new Tanks(), new Sluices(), new Churn(), garbage));
   }
 
   void play(Set<Fault> faults, long meanGapMillis) {

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.campaign;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Edit;
 import org.branchgraph.sim.campaign.Recorded.Level;
 import org.branchgraph.sim.campaign.Recorded.Reading;
@@ -72,6 +75,7 @@ final class History {
       checkSnapshot(tx);
       checkFreshness(tx, fewShards, ranConnected.test(tx));
       checkOrderOfOwnCommits(tx);
+      checkFailedCondition(tx);
     }
     for (Reflection seen : reflections) {
       requireHolds(
@@ -110,6 +114,7 @@ final class History {
 
   /** Serializability: at its stamp, a strong transaction would read what it did read. */
   private static Graph replay(Recorded tx, Graph graph) {
+    assertThat(graph.meets(tx.edits)).as("the conditions of %s hold at its stamp", tx).isTrue();
     for (int done = 0; done <= tx.edits.size(); done++) {
       for (Reading reading : tx.readings) {
         if (tx.level.isStrong() && reading.editsBefore() == done) {
@@ -147,6 +152,26 @@ final class History {
       requireHolds(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis - WEAK_LAG_MILLIS));
       requireHolds(tx, branch, tx.snapshot, earlierOwn(tx));
     }
+  }
+
+  /** A condition fails only on a state that the branch was in while the transaction ran. */
+  private void checkFailedCondition(Recorded tx) {
+    if (tx.unmetMillis == 0) {
+      return;
+    }
+    Set<String> named =
+        tx.edits.stream().filter(Edit::hasRequire).map(Anchors::of).collect(toSet());
+    long from = 0;
+    long until = Long.MAX_VALUE;
+    for (Recorded commit : commits.get(tx.branch.id())) {
+      if (commit.edits.stream().map(Anchors::of).anyMatch(named::contains)) {
+        from = commit.acknowledgedMillis < tx.beganMillis ? commit.stamp : from;
+        until = commit.beganMillis > tx.unmetMillis ? Math.min(until, commit.stamp) : until;
+      }
+    }
+    assertThat(states.get(tx.branch.id()).subMap(from, until).values())
+        .as("the states in which a condition of %s may have failed", tx)
+        .anyMatch(state -> !state.meets(tx.edits));
   }
 
   private void checkOrderOfOwnCommits(Recorded tx) {

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.campaign;
 
+import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ final class Recorded implements Edits {
   boolean commitSent;
   boolean inDoubt;
 
+  /** When it was told that a condition had failed, if it was. */
+  long unmetMillis;
+
   private final World world;
   private final SimTransaction tx;
 
@@ -89,6 +93,7 @@ final class Recorded implements Edits {
       acknowledgedMillis = world.millis();
     } catch (ClientError error) {
       inDoubt = error.code() == OUTCOME_UNKNOWN;
+      unmetMillis = error.code() == CONDITION_FAILED ? world.millis() : 0;
       throw error;
     } finally {
       commitSent = tx.commitWasSent();

@@ -16,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.branchgraph.api.Condition;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ErrorCode;
@@ -116,8 +117,23 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
       case DELETE -> delete(edit.getDelete());
       case KEEP -> keep(edit.getKeep(), true);
       case RELEASE -> keep(edit.getRelease(), false);
+      case REQUIRE -> null;
       case KIND_NOT_SET -> INVALID_ARGUMENT;
     };
+  }
+
+  /** Whether the conditions among the edits hold here. Only those on integers are modelled. */
+  public boolean meets(List<Edit> edits) {
+    return edits.stream().filter(Edit::hasRequire).map(Edit::getRequire).allMatch(this::meets);
+  }
+
+  private boolean meets(Condition wanted) {
+    Thing thing = entities.get(wanted.getId());
+    return thing != null
+        && thing.props().get(wanted.getProp()) instanceof Long value
+        && (!wanted.hasAtLeast() || value >= wanted.getAtLeast().getInteger())
+        && (!wanted.hasAtMost() || value <= wanted.getAtMost().getInteger())
+        && (!wanted.hasEqualTo() || value == wanted.getEqualTo().getInteger());
   }
 
   private ErrorCode put(Entity given) {

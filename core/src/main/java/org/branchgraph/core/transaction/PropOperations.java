@@ -1,0 +1,150 @@
+package org.branchgraph.core.transaction;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.branchgraph.api.Condition;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Value;
+import org.branchgraph.api.ValueList;
+import org.branchgraph.core.graph.Header;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Values;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.shard.PropOperation;
+import org.branchgraph.core.view.SpanReader;
+
+/**
+ * The conditions and adds of one commit that the shards' leaders work out, so that the gateway
+ * reads nothing that could change before the commit.
+ */
+final class PropOperations {
+  /** No number, and equal to nothing, since no prop holds a list with a gap. */
+  private static final Value OTHER =
+      Value.newBuilder().setList(ValueList.newBuilder().addValues(Values.MISSING)).build();
+
+  /** By entity, and then by prop. */
+  private final Map<String, Map<String, PropOperation.Builder>> operations = new TreeMap<>();
+
+  private final Set<String> replacedEntities = new HashSet<>();
+  private final Set<ByteString> replacedProps = new HashSet<>();
+  private final Set<String> addedTo = new HashSet<>();
+
+  private final boolean adding;
+
+  /**
+   * @param adding whether to take on adds at all
+   */
+  PropOperations(List<Plan.Step> steps, boolean adding) {
+    this.adding = adding;
+    for (Plan.Step step : steps) {
+      switch (step) {
+        case Plan.UserEdit(Edit edit) -> noteReplaced(edit);
+        case Plan.RawWrite(Version version) -> replacedEntities.add(Keys.entity(version.getKey()));
+      }
+    }
+  }
+
+  static boolean areAmong(List<Plan.Step> steps) {
+    for (Plan.Step step : steps) {
+      if (step instanceof Plan.UserEdit(Edit edit) && (edit.hasAdd() || edit.hasRequire())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void noteReplaced(Edit edit) {
+    switch (edit.getKindCase()) {
+      case CREATE -> replacedEntities.add(edit.getCreate().getId());
+      case PUT -> replacedEntities.add(edit.getPut().getId());
+      case DELETE -> replacedEntities.add(edit.getDelete());
+      case SET ->
+          edit.getSet()
+              .getPropsList()
+              .forEach(prop -> replacedProps.add(Keys.prop(edit.getSet().getId(), prop.getName())));
+      default -> {}
+    }
+  }
+
+  /** A leader can add only to a prop that the commit changes in no other way. */
+  boolean canAdd(String id, String prop) {
+    return adding
+        && !replacedEntities.contains(id)
+        && (replacedProps.isEmpty() || !replacedProps.contains(Keys.prop(id, prop)));
+  }
+
+  void add(String id, Prop amount) {
+    addedTo.add(id);
+    of(id, amount.getName()).addAmounts(amount.getValue());
+  }
+
+  boolean addsTo(String id) {
+    return addedTo.contains(id);
+  }
+
+  void require(Condition condition) {
+    of(condition.getId(), condition.getProp()).addConditions(condition);
+  }
+
+  boolean isEmpty() {
+    return operations.isEmpty();
+  }
+
+  private PropOperation.Builder of(String id, String prop) {
+    return operations
+        .computeIfAbsent(id, unused -> new TreeMap<>())
+        .computeIfAbsent(prop, unused -> PropOperation.newBuilder().setKey(Keys.prop(id, prop)));
+  }
+
+  /** Each with the values that the branch inherits, which the leader does not hold. */
+  List<PropOperation> build(RecordSource inherited) {
+    List<String> ids = List.copyOf(operations.keySet());
+    SpanReader reader =
+        new SpanReader(
+            Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.PROP)), inherited::read);
+    List<PropOperation> built = new ArrayList<>();
+    for (Map<String, PropOperation.Builder> byProp : operations.values()) {
+      reader.next((span, page) -> Pages.versions(page).forEach(record -> inherit(record, byProp)));
+      byProp.values().forEach(operation -> built.add(operation.build()));
+    }
+    return built;
+  }
+
+  private static void inherit(Version record, Map<String, PropOperation.Builder> byProp) {
+    boolean header = Keys.part(record.getKey()) == Part.HEADER;
+    List<Prop> props =
+        header
+            ? Protos.parse(Header.parser(), record.getValue()).getPropsList()
+            : List.of(Records.prop(record));
+    for (Prop prop : props) {
+      PropOperation.Builder operation = byProp.get(prop.getName());
+      if (operation != null && header) {
+        operation.setInheritedHeader(brief(prop.getValue(), operation));
+      } else if (operation != null) {
+        operation.setInheritedRecord(brief(prop.getValue(), operation));
+      }
+    }
+  }
+
+  /** A value may be huge. This one has the same effect, and is no larger than the conditions. */
+  private static Value brief(Value value, PropOperation.Builder operation) {
+    boolean matters =
+        Values.isNumber(value)
+            || Values.isMissing(value)
+            || operation.getConditionsList().stream()
+                .anyMatch(condition -> Values.satisfies(value, condition));
+    return matters ? value : OTHER;
+  }
+}
