@@ -98,8 +98,8 @@ public final class Transaction {
   }
 
   private View mirrorView(Branch mirror) {
-    View view = begin.getStrong() ? null : gateway.views().published(mirror);
-    if (view == null || view.stamp() < begin.getAfter()) {
+    View view = gateway.views().published(mirror);
+    if (view.stamp() < begin.getAfter()) {
       view = gateway.views().latest(mirror, deadline);
     }
     if (view.stamp() < begin.getAfter()) {

@@ -123,8 +123,13 @@ public final class Transactions {
   }
 
   Transaction begin(Begin begin, Transaction.Kind kind, Deadline deadline) {
-    Branch branch =
-        gateway.views().branch(new BranchRef(begin.getBranch(), begin.getGeneration()), deadline);
+    BranchRef ref = new BranchRef(begin.getBranch(), begin.getGeneration());
+    Branch branch = gateway.views().branch(ref, deadline);
+    if (branch.getMirror() && begin.getStrong() && begin.getAt() == 0) {
+      // A sync may have moved it on, or a restore have made an ordinary branch of it.
+      gateway.catalog().refresh(deadline);
+      branch = gateway.views().branch(ref, deadline);
+    }
     Transaction transaction = new Transaction(gateway, branch, begin, kind, deadline);
     open.add(transaction);
     return transaction;

@@ -79,7 +79,8 @@ public final class Views {
   public View latest(Branch branch, Deadline deadline) {
     if (branch.getMirror()) {
       catalog.refresh(deadline);
-      return published(branch(BranchRef.of(branch), deadline));
+      Branch current = branch(BranchRef.of(branch), deadline);
+      return current.getMirror() ? published(current) : latest(current, deadline);
     }
     clock.requireAgreed();
     return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
