@@ -41,6 +41,8 @@ class Route:
         self.generation = generation
         self.hint = hint
         self.own_last = 0
+        # This client has deleted the branch, which a node may take a moment longer to hear.
+        self.deleted = False
         self._lock = threading.Lock()
 
     def committed(self, stamp: int) -> None:
@@ -134,6 +136,8 @@ class Conversation:
             session.roll_back(self._id)
 
     def _persist(self, edits: list[Edit], operation: Request) -> Reply:
+        if self._route.deleted:
+            raise NotFound("the branch has been deleted")
         attempts = Attempts(self._route.nodes)
         refusals = 0
         while True:

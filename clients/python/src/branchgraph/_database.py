@@ -70,7 +70,9 @@ class Database:
 
     def delete_branch(self, name: str) -> None:
         """Deletes a branch and frees its name. Its forks are unharmed."""
-        self.call("Branches/DeleteBranch", _named(name), pb.BranchInfo)
+        gone = self.call("Branches/DeleteBranch", _named(name), pb.BranchInfo)
+        if route := self._routes.get((gone.id, gone.generation)):
+            route.deleted = True
 
     def undelete_branch(self, name: str) -> Branch:
         """Brings back the most recently deleted branch of this name, within retention."""
@@ -121,6 +123,7 @@ class Database:
     def _branch(self, info: pb.BranchInfo) -> Branch:
         key = info.id, info.generation
         route = self._routes.setdefault(key, Route(self._nodes, *key, info.best_node))
+        route.deleted = False
         return Branch(self, info, route)
 
 

@@ -154,7 +154,10 @@ final class Conversation {
     private void sendPiece() {
       Session target = session;
       boolean first = target == null;
-      if (target == null) {
+      if (route.deleted) {
+        leave();
+        throw new NotFoundException("the branch has been deleted");
+      } else if (target == null) {
         // Many large transactions on one branch are better spread over the lanes.
         int lane = edits.size() <= FEW_EDITS ? route.lane() : 0;
         target = attempts.next(route.nodeFor(firstEntity()), lane).session();

@@ -106,6 +106,7 @@ public final class Database implements AutoCloseable {
   public Branch branch(BranchInfo info) {
     var key = new BranchKey(info.getId(), info.getGeneration());
     Route route = routes.computeIfAbsent(key, same -> new Route(key, info.getBestNode()));
+    route.deleted = false;
     return new Branch(this, info, route);
   }
 
@@ -123,7 +124,11 @@ public final class Database implements AutoCloseable {
 
   /** Deletes a branch and frees its name. Its forks are unharmed. */
   public void deleteBranch(String name) {
-    call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+    BranchInfo gone = call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+    Route route = routes.get(new BranchKey(gone.getId(), gone.getGeneration()));
+    if (route != null) {
+      route.deleted = true;
+    }
   }
 
   /** Brings back the most recently deleted branch of this name, within retention. */
