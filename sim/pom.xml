@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-torture</artifactId>
       <scope>test</scope>
     </dependency>

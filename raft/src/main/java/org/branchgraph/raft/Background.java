@@ -14,6 +14,9 @@ public interface Background {
    */
   <T> Promise<T> submit(Lane lane, Callable<T> work);
 
+  /** Takes no more work. Once this returns, none is under way. */
+  void stop();
+
   /** Work that has no result. */
   @FunctionalInterface
   interface Task {

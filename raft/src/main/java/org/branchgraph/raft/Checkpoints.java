@@ -20,7 +20,7 @@ import org.branchgraph.raft.wal.Wal;
  * the previous round's place, for members that are a moment behind, so the log holds one or two
  * rounds.
  */
-final class Checkpoints {
+public final class Checkpoints {
   /**
    * A round is due after so many segments, so many records, or so long.
    *
@@ -28,7 +28,7 @@ final class Checkpoints {
    *     to spare it a snapshot
    * @param roundsForUpload how long it keeps those that a snapshot's receiver is going to need
    */
-  record Policy(
+  public record Policy(
       int segments, int records, Duration period, int roundsForLaggard, int roundsForUpload) {
     static final Policy DEFAULT = new Policy(8, 200_000, Duration.ofMinutes(5), 12, 96);
 

@@ -15,6 +15,7 @@ import org.branchgraph.raft.consensus.LogPoint;
 import org.branchgraph.raft.consensus.Message;
 import org.branchgraph.raft.consensus.Outbox;
 import org.branchgraph.raft.consensus.Raft;
+import org.branchgraph.raft.consensus.Signal;
 import org.branchgraph.raft.format.Chunk;
 import org.branchgraph.raft.format.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,22 @@ final class GroupMember implements Outbox {
 
   Driver driver() {
     return driver;
+  }
+
+  Raft raft() {
+    return raft;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void standForElection() {
+    if (takesPart && !stopped && raft.leading() == null) {
+      Message.Builder handOver = Message.newBuilder().setTimeoutNow(Signal.getDefaultInstance());
+      raft.step(self, handOver.setTerm(entries.term()).build());
+      wake();
+    }
   }
 
   List<Member> voters() {

@@ -1,7 +1,7 @@
 package org.branchgraph.raft;
 
-import java.nio.file.Path;
 import org.branchgraph.core.store.Store;
+import org.branchgraph.raft.wal.Folder;
 import org.branchgraph.raft.wal.Wal;
 
 /**
@@ -10,7 +10,7 @@ import org.branchgraph.raft.wal.Wal;
  * @param syncs for the log's syncs alone, which must never queue behind other work
  */
 record Host(
-    Path folder,
+    Folder folder,
     Wal wal,
     Doubts doubts,
     Store store,

@@ -2,7 +2,7 @@ package org.branchgraph.raft;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,7 +39,7 @@ final class Ledger {
   private final int group;
   private final Wal wal;
   private final LongSupplier wallMillis;
-  private final Map<Member, Long> heard = new HashMap<>();
+  private final Map<Member, Long> heard = new LinkedHashMap<>();
   private final AtomicLong durableCounter = new AtomicLong();
   private volatile MemberState state = MemberState.getDefaultInstance();
   private long committedIndex;

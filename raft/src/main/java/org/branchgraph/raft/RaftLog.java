@@ -2,6 +2,7 @@ package org.branchgraph.raft;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -15,10 +16,11 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.raft.consensus.Leader;
+import org.branchgraph.raft.consensus.Raft;
 import org.jspecify.annotations.Nullable;
 
 /** A member as its state machine sees it. */
-final class RaftLog implements ReplicatedLog {
+public final class RaftLog implements ReplicatedLog {
   private static final long HANDOVER_MILLIS = 2000;
 
   /** A new member first waits for witnesses, and says nothing meanwhile. */
@@ -131,6 +133,23 @@ final class RaftLog implements ReplicatedLog {
               });
     }
     return destroyed;
+  }
+
+  /** To be looked at, not stepped. */
+  @VisibleForTesting
+  public Raft consensus() {
+    return member.raft();
+  }
+
+  @VisibleForTesting
+  public boolean isStopped() {
+    return member.isStopped();
+  }
+
+  /** Acts as if the leader had handed over to this member. */
+  @VisibleForTesting
+  public void standForElection() {
+    member.standForElection();
   }
 
   /** Runs a change of voters or of leader, once the one before it is committed. */

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.log.Member;
-import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Invariants;
@@ -43,8 +44,7 @@ public final class RaftReplication implements Replication, Closeable {
   private final List<Driver> drivers = new CopyOnWriteArrayList<>();
   private final Wires wires;
   private final Checkpoints.Policy policy;
-  private final Threads syncs;
-  private final Threads workers;
+  private final LongSupplier wallMillis;
   private final Host host;
 
   /**
@@ -63,17 +63,40 @@ public final class RaftReplication implements Replication, Closeable {
 
   RaftReplication(Path folder, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
       throws IOException {
+    this(alarm -> Platform.local(folder, alarm), wires, store, new Alarm(alarms), policy);
+  }
+
+  /** On a machine other than the one that runs this process, such as a simulated one. */
+  public RaftReplication(
+      Platform platform, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
+      throws IOException {
+    this(unused -> platform, wires, store, new Alarm(alarms), policy);
+  }
+
+  private RaftReplication(
+      Function<Alarm, Platform> machine,
+      Wires wires,
+      Store store,
+      Alarm alarm,
+      Checkpoints.Policy policy)
+      throws IOException {
     this.wires = wires;
     this.policy = policy;
-    Alarm alarm = new Alarm(alarms);
-    syncs = Threads.one("log-sync", alarm);
-    workers = Threads.many("log-worker", alarm);
-    // Loading 128 MiB a second takes most of a core, which a small node's clients would miss.
-    long transferRate = Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
-    Wal wal = new Wal(folder, 2 * policy.segments());
+    Platform platform = machine.apply(alarm);
+    wallMillis = platform.wallMillis();
+    Wal wal =
+        new Wal(
+            platform.folder(), platform.segmentBytes(), 2 * policy.segments(), platform.salts());
     host =
         new Host(
-            folder, wal, new Doubts(), store, syncs, workers, alarm, new Transfers(transferRate));
+            platform.folder(),
+            wal,
+            new Doubts(),
+            store,
+            platform.syncs(),
+            platform.workers(),
+            alarm,
+            new Transfers(platform.transferRate()));
     try {
       recover();
     } catch (IOException e) {
@@ -97,13 +120,14 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   @Override
-  public ReplicatedLog open(int group, Member self, Lane lane, StateMachine machine) {
+  public RaftLog open(int group, Member self, Lane lane, StateMachine machine) {
     Invariants.check(!members.containsKey(group), "one member of a group on a node");
     EntryLog entries = log(group);
     Opening opening =
         host.alarm().silenced() ? Opening.BARRED : Opening.of(entries, self, machine, host.alarm());
     GroupMember member = new GroupMember(self, entries, machine, host, driverOf(lane));
     if (opening == Opening.BARRED) {
+      member.stop();
       return new RaftLog(member, () -> {});
     }
     members.put(group, member);
@@ -114,8 +138,8 @@ public final class RaftReplication implements Replication, Closeable {
   @Override
   public void close() {
     silence();
-    syncs.stop();
-    workers.stop();
+    host.syncs().stop();
+    host.workers().stop();
     try {
       host.wal().close();
     } catch (IOException e) {
@@ -131,9 +155,7 @@ public final class RaftReplication implements Replication, Closeable {
 
   EntryLog log(int group) {
     return logs.computeIfAbsent(
-        group,
-        unused ->
-            new EntryLog(new Ledger(group, host.wal(), System::currentTimeMillis), host.wal()));
+        group, unused -> new EntryLog(new Ledger(group, host.wal(), wallMillis), host.wal()));
   }
 
   private void erase(int group, Lane lane) {

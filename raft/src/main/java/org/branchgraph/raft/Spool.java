@@ -1,15 +1,9 @@
 package org.branchgraph.raft;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -17,6 +11,7 @@ import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.format.Chunk;
 import org.branchgraph.raft.format.MemberState;
 import org.branchgraph.raft.wal.Disk;
+import org.branchgraph.raft.wal.Folder;
 import org.branchgraph.raft.wal.Wal;
 
 /**
@@ -30,8 +25,8 @@ final class Spool {
   /** One large sync at the end would hold up the log's syncs. */
   private static final int UNSYNCED_BYTES_MAX = 8 << 20;
 
-  private final Path folder;
-  private final Path path;
+  private final Folder folder;
+  private final String name;
   private final Store store;
   private final Wal wal;
   private final Ledger ledger;
@@ -39,12 +34,12 @@ final class Spool {
   private long syncedBytes;
   private long loadedBytes;
 
-  Spool(Path folder, Store store, Wal wal, Ledger ledger) {
+  Spool(Folder folder, Store store, Wal wal, Ledger ledger) {
     this.folder = folder;
     this.store = store;
     this.wal = wal;
     this.ledger = ledger;
-    path = folder.resolve("group-" + ledger.group() + ".snapshot");
+    name = "group-" + ledger.group() + ".snapshot";
   }
 
   /** Fails, before the disk is full and stops the log, if there is no room to load it as well. */
@@ -52,17 +47,17 @@ final class Spool {
     byte[] bytes = chunk.toByteArray();
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(bytes.length).putInt(Disk.checksum(bytes, 0, bytes.length));
-    try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-      Disk.write(file, writtenBytes, header.flip());
-      Disk.write(file, writtenBytes + HEADER_BYTES, ByteBuffer.wrap(bytes));
+    try (Folder.File file = folder.open(name)) {
+      file.write(writtenBytes, header.flip());
+      file.write(writtenBytes + HEADER_BYTES, ByteBuffer.wrap(bytes));
       writtenBytes += HEADER_BYTES + bytes.length;
       if (chunk.getLast()) {
-        file.force(true);
-        Disk.syncFolder(folder);
+        file.sync();
+        folder.sync();
       } else if (writtenBytes - syncedBytes > UNSYNCED_BYTES_MAX) {
-        file.force(false);
+        file.sync();
         syncedBytes = writtenBytes;
-        if (Files.getFileStore(path).getUsableSpace() < writtenBytes) {
+        if (folder.usableBytes() < writtenBytes) {
           throw new IOException("the disk has no room for it twice over; free some space");
         }
       }
@@ -100,24 +95,23 @@ final class Spool {
     writtenBytes = 0;
     syncedBytes = 0;
     loadedBytes = 0;
-    Files.deleteIfExists(path);
+    folder.delete(name);
   }
 
   private Chunk read() throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
-      ByteBuffer header = Disk.read(file, loadedBytes, HEADER_BYTES);
+    try (Folder.File file = folder.open(name)) {
+      ByteBuffer header = file.read(loadedBytes, HEADER_BYTES);
       int length = header.limit() == HEADER_BYTES ? header.getInt() : 0;
       if (length > 0 && length <= Network.FRAME_BYTES_MAX) {
-        ByteBuffer bytes = Disk.read(file, loadedBytes + HEADER_BYTES, length);
+        ByteBuffer bytes = file.read(loadedBytes + HEADER_BYTES, length);
         if (header.getInt() == Disk.checksum(bytes.array(), 0, bytes.limit())) {
           loadedBytes += HEADER_BYTES + length;
           return Chunk.parseFrom(bytes);
         }
       }
-    } catch (NoSuchFileException e) {
-      throw new DamagedLogException(path + " is missing");
     }
-    throw new DamagedLogException(path + " is corrupt at byte " + loadedBytes);
+    throw new DamagedLogException(
+        folder.pathOf(name) + " is missing, or corrupt at byte " + loadedBytes);
   }
 
   private static Batch rowsOf(Chunk chunk) {

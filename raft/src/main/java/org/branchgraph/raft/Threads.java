@@ -47,7 +47,8 @@ record Threads(ExecutorService executor, Alarm alarm) implements Background {
     }
   }
 
-  void stop() {
+  @Override
+  public void stop() {
     executor.shutdown();
     Uninterruptibles.awaitTerminationUninterruptibly(executor);
   }

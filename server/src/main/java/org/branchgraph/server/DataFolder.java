@@ -18,7 +18,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.branchgraph.raft.wal.Disk;
-import org.branchgraph.raft.wal.Seal;
+import org.branchgraph.raft.wal.FileSeal;
 
 /**
  * A node's folder, held by one process at a time.
@@ -62,7 +62,7 @@ final class DataFolder implements AutoCloseable {
     try {
       folder.acquire();
       folder.describeOrCheck(address);
-      Seal.inspect(folder.log());
+      FileSeal.inspect(folder.log());
       folder.prepareData();
       return folder;
     } catch (IOException e) {

@@ -192,8 +192,8 @@ public final class Nemesis {
     node.host().setStallChance(chance);
   }
 
-  private void slowDisk(SimNode node, long syncMillis) {
-    cluster.replication().setSyncMillis(node.address(), syncMillis);
+  private static void slowDisk(SimNode node, long syncMillis) {
+    node.host().setDiskMillis(syncMillis);
   }
 
   /** One at a time: nothing can tell the time if most clocks are far off. */

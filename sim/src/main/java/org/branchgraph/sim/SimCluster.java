@@ -34,12 +34,13 @@ public final class SimCluster {
 
   private final World world;
   private final SimSpec spec;
-  private final SimReplication replication = new SimReplication();
+  private final SimReplication replication;
   private final List<SimNode> nodes = new ArrayList<>();
 
   private SimCluster(World world, SimSpec spec) {
     this.world = world;
     this.spec = spec;
+    replication = new SimReplication(world);
   }
 
   /** Founds a cluster, and waits until it is healthy. */

@@ -16,6 +16,7 @@ import org.branchgraph.sim.client.Server;
 import org.branchgraph.sim.log.SimReplication;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.SimProcess;
+import org.branchgraph.sim.world.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /** A real node on a simulated host, and the things that can happen to it. */
@@ -79,7 +80,12 @@ public final class SimNode implements Server {
     node =
         new Node(
             new org.branchgraph.core.node.Host(
-                process, lanes, host.store(), replication.on(process), host::wallMicros, secrets),
+                process.network(Traffic.CALLS),
+                lanes,
+                host.store(),
+                replication.on(process, this::startAfresh),
+                host::wallMicros,
+                secrets),
             settings);
     if (warmUp != null) {
       node.warmUpWith(warmUp);
@@ -101,6 +107,11 @@ public final class SimNode implements Server {
   /** Crashes it and empties its disk. */
   public void wipe() {
     host.wipe();
+  }
+
+  private void startAfresh() {
+    wipe();
+    start();
   }
 
   /** Stops it as an operator would, once it has handed over its work. */

@@ -46,6 +46,10 @@ public final class Raft {
     standAfter(ELECTION_TICKS, null);
   }
 
+  public Log log() {
+    return log;
+  }
+
   public long commit() {
     return commit;
   }

@@ -23,7 +23,7 @@ final class Recovery {
   }
 
   void replay(int number, Segment segment) throws IOException {
-    ByteBuffer bytes = Disk.read(segment.file(), 0, Integer.MAX_VALUE);
+    ByteBuffer bytes = segment.file().read(0, Integer.MAX_VALUE);
     int offset = Segment.HEADER_BYTES;
     while (Header.isAt(bytes, offset, segment.salt())) {
       Header header = Header.at(bytes, offset);
@@ -56,8 +56,8 @@ final class Recovery {
    */
   void rewriteLastBatch() throws IOException {
     if (last != null) {
-      Disk.write(last.segment().file(), last.offset(), last.bytes());
-      last.segment().file().force(false);
+      last.segment().file().write(last.offset(), last.bytes());
+      last.segment().file().sync();
     }
   }
 

@@ -1,16 +1,7 @@
 package org.branchgraph.raft.wal;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
 import org.branchgraph.raft.DamagedLogException;
 
 /**
@@ -18,64 +9,55 @@ import org.branchgraph.raft.DamagedLogException;
  *
  * @param prepared whether this process laid the file out, which makes it worth using again
  */
-record Segment(Path path, FileChannel file, int salt, boolean prepared) {
-  static final int BYTES = 8 << 20;
+record Segment(Folder folder, String name, Folder.File file, int salt, boolean prepared) {
+
   static final int HEADER_BYTES = 16;
   static final int FORMAT_VERSION = 1;
+
   private static final int MAGIC = 0x4247574c;
   private static final int PAGE_BYTES = 4096;
   private static final int SYNC_STEP_BYTES = 1 << 20;
-  private static final SecureRandom SALTS = new SecureRandom();
-
-  /** A new segment that grows as it is written, for when there is no time to prepare one. */
-  static Segment sparse(Path path) throws IOException {
-    return begin(path, FileChannel.open(path, CREATE_NEW, READ, WRITE), false);
-  }
 
   /**
-   * A new segment with all its blocks written, so that a sync changes no metadata. They are written
-   * a page at a time: Linux caches a larger write as one unit, and every sync would dirty all of
-   * it.
+   * A new segment with so many bytes laid out, so that a sync within them changes no metadata. They
+   * are written a page at a time: Linux caches a larger write as one unit, and every sync would
+   * dirty all of it.
    */
-  static Segment prepared(Path path) throws IOException {
-    FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+  static Segment create(Folder folder, String name, int salt, int bytes) throws IOException {
+    Folder.File file = folder.open(name);
     ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
-    for (int at = 0; at < BYTES; at += PAGE_BYTES) {
-      Disk.write(file, at, page.clear());
+    for (int at = 0; at < bytes; at += PAGE_BYTES) {
+      file.write(at, page.clear());
       // In steps, or a sync of the log would queue behind all of it.
       if ((at + PAGE_BYTES) % SYNC_STEP_BYTES == 0) {
-        file.force(false);
+        file.sync();
       }
     }
-    return begin(path, file, true);
+    return new Segment(folder, name, file, 0, bytes > 0).emptied(salt);
   }
 
   /** The same file, as an empty segment. */
-  Segment emptied() throws IOException {
-    return begin(path, file, prepared);
-  }
-
-  private static Segment begin(Path path, FileChannel file, boolean prepared) throws IOException {
-    int salt = SALTS.nextInt() | 1;
+  Segment emptied(int newSalt) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(salt);
+    header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(newSalt);
     header.putInt(Disk.checksum(header.array(), 0, header.position()));
-    Disk.write(file, 0, header.flip());
-    file.force(true);
-    return new Segment(path, file, salt, prepared);
+    file.write(0, header.flip());
+    file.sync();
+    return new Segment(folder, name, file, newSalt, prepared);
   }
 
-  static Segment open(Path path) throws IOException {
-    FileChannel file = FileChannel.open(path, READ, WRITE);
+  static Segment open(Folder folder, String name) throws IOException {
+    Folder.File file = folder.open(name);
     try {
-      return new Segment(path, file, saltIn(Disk.read(file, 0, HEADER_BYTES), path), false);
+      int salt = saltIn(file.read(0, HEADER_BYTES), folder.pathOf(name));
+      return new Segment(folder, name, file, salt, false);
     } catch (IOException e) {
       file.close();
       throw e;
     }
   }
 
-  private static int saltIn(ByteBuffer header, Path path) throws IOException {
+  private static int saltIn(ByteBuffer header, String path) throws IOException {
     int checked = HEADER_BYTES - Integer.BYTES;
     if (header.limit() < HEADER_BYTES
         || header.getInt(checked) != Disk.checksum(header.array(), 0, checked)
@@ -91,9 +73,13 @@ record Segment(Path path, FileChannel file, int salt, boolean prepared) {
     return header.getInt();
   }
 
-  Segment moveTo(Path target) throws IOException {
-    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-    Disk.syncFolder(target.toAbsolutePath().resolveSibling("."));
-    return new Segment(target, file, salt, prepared);
+  String path() {
+    return folder.pathOf(name);
+  }
+
+  Segment renamed(String newName) throws IOException {
+    folder.rename(name, newName);
+    folder.sync();
+    return new Segment(folder, newName, file, salt, prepared);
   }
 }

@@ -2,14 +2,12 @@ package org.branchgraph.raft.wal;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 
 /** The log's files: numbered segments in use, and spares that are ready to be the next. */
 final class Segments implements Closeable {
@@ -17,7 +15,10 @@ final class Segments implements Closeable {
   private static final String IN_USE = ".wal";
   private static final String SPARE = ".spare";
 
-  private final Path folder;
+  private final Folder folder;
+  private final int segmentBytes;
+  private final RandomGenerator salts;
+  private final AtomicLong sparesNamed = new AtomicLong();
   private final NavigableMap<Integer, Segment> inUse = new ConcurrentSkipListMap<>();
   private final Queue<Segment> spares = new ConcurrentLinkedQueue<>();
 
@@ -26,22 +27,19 @@ final class Segments implements Closeable {
   /** Rises whenever the log outruns its spares. */
   private volatile int sparesWanted = 1;
 
-  Segments(Path folder, int sparesMax) {
+  Segments(Folder folder, int segmentBytes, int sparesMax, RandomGenerator salts) {
     this.sparesMax = sparesMax;
-    this.folder = folder.toAbsolutePath();
+    this.folder = folder;
+    this.segmentBytes = segmentBytes;
+    this.salts = salts;
   }
 
   void open() throws IOException {
-    Files.createDirectories(folder);
-    Disk.syncFolder(folder.resolve(".."));
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
-      for (Path path : files) {
-        String name = path.getFileName().toString();
-        if (name.matches("[0-9]{10}\\" + IN_USE)) {
-          inUse.put(Integer.parseInt(name, 0, 10, 10), Segment.open(path));
-        } else if (name.endsWith(SPARE)) {
-          Files.delete(path);
-        }
+    for (String name : folder.mount()) {
+      if (name.matches("[0-9]{10}\\" + IN_USE)) {
+        inUse.put(Integer.parseInt(name, 0, 10, 10), Segment.open(folder, name));
+      } else if (name.endsWith(SPARE)) {
+        folder.delete(name);
       }
     }
   }
@@ -57,9 +55,10 @@ final class Segments implements Closeable {
       Segment spare = spares.poll();
       if (spare == null) {
         sparesWanted = Math.min(2 * sparesWanted, SPARES_AHEAD_MAX);
-        spare = Segment.sparse(sparePath());
+        // There is no time to lay it out, so it grows as it is written.
+        spare = Segment.create(folder, spareName(), newSalt(), 0);
       }
-      segment = spare.moveTo(folder.resolve("%010d%s".formatted(number, IN_USE)));
+      segment = spare.renamed("%010d%s".formatted(number, IN_USE));
       inUse.put(number, segment);
     }
     return segment;
@@ -71,7 +70,7 @@ final class Segments implements Closeable {
 
   void prepareSpares() throws IOException {
     for (int lacking = sparesWanted - spares.size(); lacking > 0; lacking--) {
-      spares.add(Segment.prepared(sparePath()));
+      spares.add(Segment.create(folder, spareName(), newSalt(), segmentBytes));
     }
   }
 
@@ -79,12 +78,12 @@ final class Segments implements Closeable {
   void releaseBefore(int number) throws IOException {
     NavigableMap<Integer, Segment> released = inUse.headMap(number, false);
     for (var old = released.pollFirstEntry(); old != null; old = released.pollFirstEntry()) {
-      Segment spare = old.getValue().moveTo(sparePath());
+      Segment spare = old.getValue().renamed(spareName());
       if (spare.prepared() && spares.size() < sparesMax) {
-        spares.add(spare.emptied());
+        spares.add(spare.emptied(newSalt()));
       } else {
         spare.file().close();
-        Files.delete(spare.path());
+        folder.delete(spare.name());
       }
     }
   }
@@ -99,7 +98,11 @@ final class Segments implements Closeable {
     }
   }
 
-  private Path sparePath() {
-    return folder.resolve(UUID.randomUUID() + SPARE);
+  private String spareName() {
+    return sparesNamed.incrementAndGet() + SPARE;
+  }
+
+  private int newSalt() {
+    return salts.nextInt() | 1;
   }
 }

@@ -5,11 +5,13 @@ import java.io.IOError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.random.RandomGenerator;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.raft.DamagedLogException;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A record's position is its segment's number and its offset there; later ones compare higher.
  */
 public final class Wal implements Closeable {
-  /** A segment ends early, so that its last batch seldom makes the file grow. */
-  private static final int FULL_BYTES = Segment.BYTES - (256 << 10);
-
-  private static final int STAGING_BYTES = 1 << 20;
+  public static final int SEGMENT_BYTES = 8 << 20;
 
   /** Gets each record at start, oldest first. The payload is valid during the call only. */
   @FunctionalInterface
@@ -32,7 +31,11 @@ public final class Wal implements Closeable {
     void read(long position, ByteBuffer payload) throws IOException;
   }
 
-  private final Path folder;
+  private final Folder folder;
+
+  /** A segment ends early, so that its last batch seldom makes the file grow. */
+  private final int fullBytes;
+
   private final Segments segments;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -42,7 +45,7 @@ public final class Wal implements Closeable {
   private List<Thread> awaitingClosed = new ArrayList<>();
 
   /** Spares every writing thread the JDK's own direct buffer, which would stay as large as ever. */
-  private final ByteBuffer staging = ByteBuffer.allocateDirect(STAGING_BYTES);
+  private final ByteBuffer staging;
 
   private WriteBatch open = new WriteBatch();
 
@@ -57,20 +60,21 @@ public final class Wal implements Closeable {
   private volatile long appendedRecords;
 
   public Wal(Path folder) {
-    this(folder, 1);
+    this(new LocalFolder(folder), SEGMENT_BYTES, 1, new SecureRandom());
   }
 
   /**
    * @param sparesMax how many released segments to keep for reuse, which saves laying them out
    */
-  public Wal(Path folder, int sparesMax) {
+  public Wal(Folder folder, int segmentBytes, int sparesMax, RandomGenerator salts) {
     this.folder = folder;
-    segments = new Segments(folder, sparesMax);
+    segments = new Segments(folder, segmentBytes, sparesMax, salts);
+    fullBytes = segmentBytes - segmentBytes / 32;
+    staging = ByteBuffer.allocateDirect(segmentBytes / 8);
   }
 
   /** Reads the log back. Call it once, before anything else. */
   public void recover(Reader reader) throws IOException {
-    Seal.inspect(folder);
     segments.open();
     Recovery recovery = new Recovery(reader);
     int last = 0;
@@ -81,7 +85,7 @@ public final class Wal implements Closeable {
     recovery.rewriteLastBatch();
     segments.prepareSpares();
     lastSequence = recovery.lastSequence();
-    seal = new Seal(folder, lastSequence);
+    seal = folder.seal(lastSequence);
     // A torn batch is left behind rather than overwritten, so no part of it can come back.
     openPosition = position(last + 1, Segment.HEADER_BYTES);
     durableBelow = openPosition;
@@ -125,10 +129,10 @@ public final class Wal implements Closeable {
       sync(position);
     }
     Segment segment = Invariants.present(segments.inUse().get(segmentOf(position)), "a segment");
-    ByteBuffer header = Disk.read(segment.file(), (int) position, WriteBatch.RECORD_HEADER_BYTES);
+    ByteBuffer header = segment.file().read((int) position, WriteBatch.RECORD_HEADER_BYTES);
     if (header.limit() == WriteBatch.RECORD_HEADER_BYTES) {
       int length = header.getInt();
-      ByteBuffer payload = Disk.read(segment.file(), (int) position + header.limit(), length);
+      ByteBuffer payload = segment.file().read((int) position + header.limit(), length);
       if (length > 0 && header.getInt() == Disk.checksum(payload.array(), 0, payload.limit())) {
         return payload;
       }
@@ -211,8 +215,7 @@ public final class Wal implements Closeable {
     idle = null;
     awaitingClosed = awaitingOpen;
     awaitingOpen = new ArrayList<>();
-    openPosition =
-        (int) end < FULL_BYTES ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
+    openPosition = (int) end < fullBytes ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
     IOException failed = null;
     lock.unlock();
     try {
@@ -240,11 +243,11 @@ public final class Wal implements Closeable {
   private void write(WriteBatch batch, long start) throws IOException {
     Segment segment = segments.forWriting(segmentOf(start));
     ByteBuffer bytes = batch.seal(segment.salt(), ++lastSequence);
-    for (int done = 0; done < bytes.limit(); done += STAGING_BYTES) {
-      staging.clear().put(bytes.slice(done, Math.min(STAGING_BYTES, bytes.limit() - done)));
-      Disk.write(segment.file(), (int) start + done, staging.flip());
+    for (int done = 0; done < bytes.limit(); done += staging.capacity()) {
+      staging.clear().put(bytes.slice(done, Math.min(staging.capacity(), bytes.limit() - done)));
+      segment.file().write((int) start + done, staging.flip());
     }
-    segment.file().force(false);
+    segment.file().sync();
     seal().advance(lastSequence);
   }
 }

@@ -87,7 +87,7 @@ class WalTest {
     long lost;
     try (Wal wal = open()) {
       write(wal, 1, 100);
-      lost = write(wal, 2, Segment.BYTES);
+      lost = write(wal, 2, Wal.SEGMENT_BYTES);
       write(wal, 3, 100);
     }
     flip(lost + 50);

@@ -2,69 +2,113 @@ package org.branchgraph.sim.log;
 
 import static org.branchgraph.core.runtime.Invariants.check;
 
-import java.util.Arrays;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
-import org.branchgraph.core.log.StateMachine;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.store.KeyRange;
-import org.branchgraph.core.store.Store;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.raft.Checkpoints;
+import org.branchgraph.raft.Platform;
+import org.branchgraph.raft.RaftLog;
+import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.raft.Wires;
+import org.branchgraph.raft.format.Envelope;
+import org.branchgraph.raft.format.Packet;
+import org.branchgraph.sim.world.Host;
+import org.branchgraph.sim.world.SimFolder;
 import org.branchgraph.sim.world.SimProcess;
+import org.branchgraph.sim.world.Traffic;
+import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All the replicated logs of one cluster. It is Raft with one short cut: an election happens in an
- * instant, among the members that can reach each other. It also checks that its callers keep their
- * side of the contract.
+ * Runs the real replicated logs of one cluster on simulated disks and wires. It checks Raft's
+ * safety after every task of every lane, and lets tests stage races.
  */
 public final class SimReplication {
+
+  private static final int SEGMENT_BYTES = 32 << 10;
+  private static final int SEGMENTS_PER_CHECKPOINT = 8;
+  private static final int ROUNDS_FOR_UPLOAD = 96;
+  private static final long TRANSFER_RATE = 128 << 20;
+
+  /** Time for one usurper's election, which the next one's would spoil. */
+  private static final long USURPING_MILLIS = 20;
+
   private record Seat(int group, String node) {}
 
   private record Identity(int group, Member member) {}
 
-  /** A log lasts as long as the store that it was made beside. */
-  private record Disk(Store store, Entries entries) {}
-
-  private final Map<Seat, SimLog> open = new LinkedHashMap<>();
-  private final Map<Seat, Disk> disks = new HashMap<>();
-  private final Set<Identity> everHadState = new HashSet<>();
-  private final Set<Identity> destroyed = new HashSet<>();
+  private final World world;
+  private final Map<Integer, Map<String, WatchedMember>> members = new LinkedHashMap<>();
+  private final Map<Integer, GroupHistory> histories = new HashMap<>();
+  private final Map<Identity, SimFolder> homes = new HashMap<>();
+  private final Map<Integer, Long> nextUsurpation = new HashMap<>();
   private final Set<Seat> held = new HashSet<>();
-  private final Map<String, Long> syncMillis = new HashMap<>();
-  private double compactionChance = 0.01;
+  private long checkpointMillisMax = 40_000;
 
-  /** What one process uses. */
-  public Replication on(SimProcess process) {
-    return (group, self, lane, machine) -> open(process, group, self, lane, machine);
+  public SimReplication(World world) {
+    this.world = world;
+  }
+
+  /**
+   * Recovers the logs of a process's host.
+   *
+   * @param outdated is run if its disk, which was restored, proves to be old
+   */
+  public Replication on(SimProcess process, Runnable outdated) {
+    RaftReplication replication = recover(process, new Alarms(process, outdated));
+    return (group, self, lane, machine) -> {
+      check(self.getNode().equals(process.host().address()), "a node opens only its own members");
+      SimFolder folder = process.host().folder();
+      check(
+          homes.computeIfAbsent(new Identity(group, self), unused -> folder) == folder,
+          "a member of group " + group + " that lost its log returns under a new incarnation");
+      GroupHistory history = histories.computeIfAbsent(group, GroupHistory::new);
+      RaftLog log = replication.open(group, self, lane, new WatchedMachine(machine, history));
+      WatchedMember member = new WatchedMember(group, self, process, lane, log, history);
+      members.computeIfAbsent(group, unused -> new LinkedHashMap<>()).put(self.getNode(), member);
+      process.afterEachTask(lane, member::check);
+      return log;
+    };
   }
 
   /** The node that leads the group in the newest term, if any does. */
   public @Nullable String leaderOf(int group) {
-    SimLog newest = null;
-    for (SimLog log : open.values()) {
-      if (log.group == group && log.isAlive() && log.leads()) {
-        newest = newest == null || log.entries.term > newest.entries.term ? log : newest;
-      }
-    }
-    return newest == null ? null : newest.self.getNode();
+    return alive(group)
+        .filter(WatchedMember::leads)
+        .max(Comparator.comparingLong(member -> member.log.term()))
+        .map(member -> member.self.getNode())
+        .orElse(null);
   }
 
-  /** The groups that have a member running, each once. */
+  /** The groups that have a member running. */
   public List<Integer> groups() {
-    return open.values().stream().filter(SimLog::isAlive).map(log -> log.group).distinct().toList();
+    return members.keySet().stream().filter(group -> alive(group).findAny().isPresent()).toList();
   }
 
-  /** Makes that node's member stand for election at once. The old leader is not told. */
+  /**
+   * Makes that node's member stand for election at once, without a pre-vote, if its log could win.
+   * An old leader that is held hears nothing of it.
+   */
   public void usurp(int group, String node) {
-    SimLog log = open.get(new Seat(group, node));
-    if (log != null && log.isAlive()) {
-      log.lane.execute(() -> log.campaign(true));
+    if (world.millis() >= nextUsurpation.getOrDefault(group, 0L)) {
+      alive(group)
+          .filter(member -> member.self.getNode().equals(node) && couldWin(member))
+          .forEach(
+              member -> {
+                nextUsurpation.put(group, world.millis() + USURPING_MILLIS);
+                member.standForElection();
+              });
     }
   }
 
@@ -77,77 +121,90 @@ public final class SimReplication {
     held.clear();
   }
 
-  /** Makes all that a node's members send wait so long for its disk. */
-  public void setSyncMillis(String node, long millis) {
-    syncMillis.put(node, millis);
+  /**
+   * Each process that starts later draws its time between checkpoints from below this. They drop
+   * the applied entries, so that laggards need snapshots.
+   */
+  public void setCheckpointMillisMax(long millis) {
+    checkpointMillisMax = millis;
   }
 
-  long syncMillis(String node) {
-    return syncMillis.getOrDefault(node, 0L);
+  private Stream<WatchedMember> alive(int group) {
+    return members.getOrDefault(group, Map.of()).values().stream().filter(WatchedMember::isAlive);
   }
 
-  /** How often, per tick, a member drops its applied entries, so that laggards need snapshots. */
-  public void setCompactionChance(double chance) {
-    compactionChance = chance;
+  private boolean couldWin(WatchedMember candidate) {
+    String node = candidate.self.getNode();
+    List<Member> voters = candidate.log.votersAt(candidate.log.lastIndex());
+    long votes =
+        alive(candidate.group)
+            .filter(voter -> voters.contains(voter.self) && !voter.isAheadOf(candidate))
+            .map(voter -> voter.self.getNode())
+            .filter(voter -> !held.contains(new Seat(candidate.group, voter)))
+            .filter(voter -> world.network().connects(node, voter))
+            .count();
+    return !candidate.leads() && 2 * votes > voters.size();
   }
 
-  double compactionChance() {
-    return compactionChance;
-  }
-
-  @Nullable SimLog find(int group, Member member) {
-    Seat seat = new Seat(group, member.getNode());
-    SimLog log = open.get(seat);
-    return log != null && log.isAlive() && log.self.equals(member) && !held.contains(seat)
-        ? log
-        : null;
-  }
-
-  void gainedState(SimLog log) {
-    check(
-        everHadState.add(new Identity(log.group, log.self)),
-        "a member of group " + log.group + " that lost its log returns under a new incarnation");
-  }
-
-  void erase(SimLog log) {
-    disks.remove(new Seat(log.group, log.self.getNode()));
-    destroyed.add(new Identity(log.group, log.self));
-  }
-
-  /** Whether another member on the log's node still has state in any of the ranges. */
-  boolean isTaken(SimLog log, List<KeyRange> ranges) {
-    return open.values().stream()
-        .filter(other -> other != log && other.isAlive())
-        .filter(other -> other.self.getNode().equals(log.self.getNode()))
-        .flatMap(other -> other.ranges().stream())
-        .anyMatch(taken -> ranges.stream().anyMatch(range -> overlap(range, taken)));
-  }
-
-  private static boolean overlap(KeyRange one, KeyRange other) {
-    return one.column() == other.column()
-        && Arrays.compareUnsigned(one.from(), other.to()) < 0
-        && Arrays.compareUnsigned(other.from(), one.to()) < 0;
-  }
-
-  private SimLog open(SimProcess process, int group, Member self, Lane lane, StateMachine machine) {
-    Seat seat = new Seat(group, process.self());
-    check(self.getNode().equals(process.self()), "a node opens only its own members");
-    SimLog earlier = open.get(seat);
-    check(earlier == null || !earlier.isAlive(), "group " + group + " is opened once on a node");
-    Store store = process.host().store();
-    Disk disk = disks.get(seat);
-    if (disk == null || disk.store() != store || disk.entries().base() == 0) {
-      disk = new Disk(store, new Entries(self));
-      disks.put(seat, disk);
+  private RaftReplication recover(SimProcess process, Alarms alarms) {
+    Host host = process.host();
+    Platform platform =
+        new Platform(
+            host.folder(),
+            SEGMENT_BYTES,
+            process.background(),
+            process.background(),
+            () -> host.wallMicros() / 1000,
+            new SplittableRandom(world.random().nextLong()),
+            TRANSFER_RATE);
+    Checkpoints.Policy policy =
+        new Checkpoints.Policy(
+            SEGMENTS_PER_CHECKPOINT,
+            Integer.MAX_VALUE,
+            Duration.ofMillis(world.random().nextLong(checkpointMillisMax)),
+            world.random().nextInt(3),
+            ROUNDS_FOR_UPLOAD);
+    process.filter(frame -> withoutHeld(host.address(), frame));
+    Wires wires =
+        new Wires(
+            process.network(Traffic.LOG),
+            process.network(Traffic.PULSE),
+            process.network(Traffic.BULK));
+    try {
+      return new RaftReplication(platform, wires, host.store(), alarms, policy);
+    } catch (IOException e) {
+      throw new AssertionError("the log of " + host + " does not recover", e);
     }
-    check(disk.entries().owner.equals(self), "a log is reopened under its own incarnation");
-    SimLog log = new SimLog(this, process, group, disk.entries(), lane, machine);
-    open.put(seat, log);
-    if (destroyed.contains(new Identity(group, self))) {
-      log.silence();
-    } else {
-      log.start();
+  }
+
+  private byte[] withoutHeld(String node, byte[] frame) {
+    if (held.isEmpty()) {
+      return frame;
     }
-    return log;
+    Packet.Builder passed = Packet.newBuilder();
+    for (Envelope envelope : Protos.parseShared(Packet.parser(), frame, 0).getEnvelopesList()) {
+      if (!held.contains(new Seat(envelope.getGroup(), node))) {
+        passed.addEnvelopes(envelope);
+      }
+    }
+    return passed.build().toByteArray();
+  }
+
+  private record Alarms(SimProcess process, Runnable setAside) implements RaftReplication.Alarms {
+
+    @Override
+    public void outdated(String evidence) {
+      if (process.host().folder().wasRestored()) {
+        process.newLane().execute(setAside);
+      } else {
+        failed(new IllegalStateException("a sound disk is taken for old: " + evidence));
+      }
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+      Host host = process.host();
+      host.world().fail(new AssertionError(host + " halts: " + cause, cause));
+    }
   }
 }

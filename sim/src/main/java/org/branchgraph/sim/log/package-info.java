@@ -1,4 +1,4 @@
-/** A stand-in for the Raft library, whose threads and clock cannot be simulated. */
+/** The real consensus on simulated disks and wires, under checks of its safety. */
 @NullMarked
 package org.branchgraph.sim.log;
 

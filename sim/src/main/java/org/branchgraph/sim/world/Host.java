@@ -16,9 +16,13 @@ public final class Host {
   private long clockErrorMillis;
   private double stallChance;
   private int slowness = 1;
+  private SimFolder folder;
+  private long diskMillis;
+  private boolean diskStuck;
 
   Host(World world, String address) {
     this.world = world;
+    folder = new SimFolder(world);
     this.address = address;
     store = newStore(world);
   }
@@ -33,6 +37,40 @@ public final class Host {
 
   public SimStore store() {
     return store;
+  }
+
+  /** Where its log is. */
+  public SimFolder folder() {
+    return folder;
+  }
+
+  /** Makes each of the log's jobs wait so much longer for the disk. */
+  public void setDiskMillis(long millis) {
+    diskMillis = millis;
+  }
+
+  /** While it is stuck, none of the log's jobs ends. */
+  public void setDiskStuck(boolean stuck) {
+    diskStuck = stuck;
+  }
+
+  /** Copies the disk, and returns what crashes the host and puts that copy back. */
+  public Runnable backUp() {
+    Runnable restoreFolder = folder.backUp();
+    Runnable restoreStore = store.backUp();
+    return () -> {
+      crash();
+      restoreFolder.run();
+      restoreStore.run();
+    };
+  }
+
+  long diskMillis() {
+    return diskMillis;
+  }
+
+  boolean isDiskStuck() {
+    return diskStuck;
   }
 
   public long wallMicros() {
@@ -74,6 +112,10 @@ public final class Host {
       process.end();
       process = null;
       store.crash();
+      // If only the process dies, its unsynced writes are still there, and still at risk.
+      if (world.chance(0.8)) {
+        folder.losePower();
+      }
       if (world.chance(0.7)) {
         world.network().closeConnections(this);
       }
@@ -83,6 +125,7 @@ public final class Host {
   /** Crashes, and swaps the disk for an empty one. */
   public void wipe() {
     crash();
+    folder = new SimFolder(world);
     store = newStore(world);
   }
 

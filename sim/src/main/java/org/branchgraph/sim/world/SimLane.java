@@ -4,8 +4,11 @@ import static org.branchgraph.sim.world.World.MICROSECOND;
 import static org.branchgraph.sim.world.World.MILLISECOND;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.runtime.Failure;
@@ -27,6 +30,7 @@ final class SimLane implements Lane {
   private final RandomGenerator random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Runnable turn = this::takeTurn;
+  private final List<BooleanSupplier> checks = new ArrayList<>();
   private boolean turnDue;
   private long busyNanos;
 
@@ -88,6 +92,10 @@ final class SimLane implements Lane {
     throw new AssertionError(bug.toString(), bug);
   }
 
+  void afterEachTask(BooleanSupplier check) {
+    checks.add(check);
+  }
+
   void wake() {
     if (!turnDue && !tasks.isEmpty()) {
       turnDue = true;
@@ -107,6 +115,7 @@ final class SimLane implements Lane {
     int count = 1 + world.random().nextInt(TASKS_PER_TURN_MAX);
     for (int i = 0; i < count && process.isRunning() && !tasks.isEmpty(); i++) {
       tasks.remove().run();
+      checks.removeIf(check -> !check.getAsBoolean());
     }
     turnDue = false;
     if (process.isRunning()) {

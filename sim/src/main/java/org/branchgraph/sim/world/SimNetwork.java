@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The wires between hosts. Every message takes its own random time, so they overtake each other.
  */
 public final class SimNetwork {
-  /** Decides the fate of single frames, for tests that count them or stage a race. */
+  /** Decides the fate of single calls and answers, for tests that count them or stage a race. */
   @FunctionalInterface
   public interface Tap {
     long DROP = -1;
@@ -32,7 +32,7 @@ public final class SimNetwork {
 
   private final World world;
   private final Map<String, Host> hosts = new HashMap<>();
-  private final Map<String, Set<String>> connections = new HashMap<>();
+  private final Map<String, Set<SimPort>> connections = new HashMap<>();
   private final Set<Wire> cuts = new HashSet<>();
   private final List<Tap> taps = new ArrayList<>();
   private double lossChance;
@@ -85,7 +85,7 @@ public final class SimNetwork {
     return cuts.isEmpty() || from.equals(to) || !cuts.contains(new Wire(from, to));
   }
 
-  boolean connects(String from, String to) {
+  public boolean connects(String from, String to) {
     return reaches(from, to) && reaches(to, from) && processAt(to) != null;
   }
 
@@ -100,11 +100,11 @@ public final class SimNetwork {
     hosts.put(host.address(), host);
   }
 
-  void send(SimProcess sender, String to, byte[] frame) {
+  void send(SimPort sender, String to, byte[] frame) {
     String from = sender.self();
     world.trace(Arrays.hashCode(frame));
     long heldMillis = 0;
-    for (Tap tap : List.copyOf(taps)) {
+    for (Tap tap : sender.traffic() == Traffic.CALLS ? List.copyOf(taps) : List.<Tap>of()) {
       long verdict = tap.intercept(from, to, frame);
       if (verdict == Tap.DROP) {
         return;
@@ -122,32 +122,30 @@ public final class SimNetwork {
   }
 
   void closeConnections(Host host) {
-    Set<String> peers = connections.remove(host.address());
-    for (String peer : peers == null ? List.<String>of() : peers) {
-      SimProcess process = processAt(peer);
-      if (process != null) {
-        reportLoss(process, host.address());
-      }
+    Set<SimPort> peers = connections.remove(host.address());
+    for (SimPort peer : peers == null ? List.<SimPort>of() : peers) {
+      reportLoss(peer, host.address());
     }
   }
 
-  private void deliver(SimProcess sender, String to, byte[] frame) {
+  private void deliver(SimPort sender, String to, byte[] frame) {
     SimProcess receiver = processAt(to);
-    Network.Listener listener = receiver == null ? null : receiver.listener();
-    if (listener == null) {
+    Network.Listener listener =
+        receiver == null ? null : receiver.port(sender.traffic()).listener();
+    if (receiver == null || listener == null) {
       reportLoss(sender, to);
     } else {
-      connections.computeIfAbsent(to, unused -> new LinkedHashSet<>()).add(sender.self());
-      listener.received(sender.self(), frame);
+      connections.computeIfAbsent(to, unused -> new LinkedHashSet<>()).add(sender);
+      listener.received(sender.self(), receiver.filtered(sender.traffic(), frame));
     }
   }
 
-  private void reportLoss(SimProcess process, String peer) {
+  private void reportLoss(SimPort port, String peer) {
     carry(
         peer,
-        process.self(),
+        port.self(),
         () -> {
-          Network.Listener listener = process.listener();
+          Network.Listener listener = port.listener();
           if (listener != null) {
             listener.lost(peer);
           }

@@ -1,25 +1,32 @@
 package org.branchgraph.sim.world;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.raft.Background;
 
-/** One life of a node, from boot to crash: its lanes and its end of the network. */
-public final class SimProcess implements Network {
+/** One life of a node, from boot to crash: its lanes, its threads and its end of the network. */
+public final class SimProcess {
   private final Host host;
   private final List<SimLane> lanes = new ArrayList<>();
   private final Promise<Done> ended = new Promise<>();
   private final long nanosOrigin;
-  private @Nullable Listener listener;
+  private final Map<Traffic, SimPort> ports = new EnumMap<>(Traffic.class);
+  private final SimBackground background;
+  private UnaryOperator<byte[]> filter = frame -> frame;
   private boolean paused;
 
   SimProcess(Host host) {
     this.host = host;
     nanosOrigin = host.world().random().nextLong(-(1L << 50), 1L << 50);
+    background = new SimBackground(this);
   }
 
   public Host host() {
@@ -51,28 +58,30 @@ public final class SimProcess implements Network {
     return ended;
   }
 
-  @Override
-  public String self() {
-    return host.address();
+  public Network network(Traffic traffic) {
+    return port(traffic);
   }
 
-  @Override
-  public void send(String node, byte[] frame) {
-    host.world().network().send(this, node, frame);
+  public Background background() {
+    return background;
   }
 
-  @Override
-  public boolean reaches(String node) {
-    return host.world().network().connects(self(), node);
+  /** Lets the frames that arrive for its logs be changed first. */
+  public void filter(UnaryOperator<byte[]> newFilter) {
+    filter = newFilter;
   }
 
-  @Override
-  public void listen(Listener listener) {
-    this.listener = listener;
+  /** Runs the check after each task of one of its lanes, until it returns false. */
+  public void afterEachTask(Lane lane, BooleanSupplier check) {
+    lanes.get(lanes.indexOf(lane)).afterEachTask(check);
   }
 
-  @Nullable Listener listener() {
-    return ended.isDone() ? null : listener;
+  SimPort port(Traffic traffic) {
+    return ports.computeIfAbsent(traffic, unused -> new SimPort(this, traffic));
+  }
+
+  byte[] filtered(Traffic traffic, byte[] frame) {
+    return traffic == Traffic.CALLS ? frame : filter.apply(frame);
   }
 
   long nanos() {
@@ -80,6 +89,7 @@ public final class SimProcess implements Network {
   }
 
   void end() {
+    background.stop();
     ended.complete(Done.DONE);
   }
 }

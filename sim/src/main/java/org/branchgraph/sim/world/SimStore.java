@@ -123,6 +123,15 @@ public final class SimStore implements Store {
     statesSinceFlush = 1;
   }
 
+  /** Returns what takes it back to its last flush before now. */
+  Runnable backUp() {
+    @Nullable Treap[] copy = flushed;
+    return () -> {
+      current = copy;
+      flush();
+    };
+  }
+
   @Override
   public long approximateBytes(KeyRange range) {
     Treap tree = current[range.column().ordinal()];

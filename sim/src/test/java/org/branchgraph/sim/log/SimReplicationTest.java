@@ -25,7 +25,7 @@ import org.branchgraph.sim.world.SimProcess;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
-/** Everything else in the simulation rests on the stand-in keeping the log's contract. */
+/** One group alone, under far more faults and changes of members than a cluster would see. */
 class SimReplicationTest {
   private static final int GROUP = 7;
   private static final byte[] KEY = KeyRange.ofGroup(GROUP).from();
@@ -44,7 +44,7 @@ class SimReplicationTest {
 
   private static final class Group {
     final World world;
-    final SimReplication replication = new SimReplication();
+    final SimReplication replication;
     final List<Host> hosts = new ArrayList<>();
     final List<Member> members = new ArrayList<>();
     final Map<String, Chain> chains = new HashMap<>();
@@ -52,7 +52,8 @@ class SimReplicationTest {
 
     Group(World world) {
       this.world = world;
-      replication.setCompactionChance(0.1);
+      replication = new SimReplication(world);
+      replication.setCheckpointMillisMax(4000);
       for (int i = 0; i < 5; i++) {
         hosts.add(world.newHost("n" + i));
         members.add(Member.newBuilder().setNode("n" + i).build());
@@ -126,8 +127,8 @@ class SimReplicationTest {
       this.group = group;
       store = process.host().store();
       lane = process.newLane();
-      Member self = Member.newBuilder().setNode(process.self()).build();
-      log = group.replication.on(process).open(GROUP, self, lane, this);
+      Member self = Member.newBuilder().setNode(process.host().address()).build();
+      log = group.replication.on(process, () -> {}).open(GROUP, self, lane, this);
       lane.every(40, this::propose);
     }
 

@@ -10,6 +10,7 @@ import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.sim.world.SimProcess;
+import org.branchgraph.sim.world.Traffic;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +20,8 @@ class BacklogTest {
 
   private static Rpc endpoint(World world, String address) {
     SimProcess process = world.newHost(address).boot();
-    Exchange exchange = new Exchange(process, List.of(process.newLane()));
-    process.listen(exchange.listener());
+    Exchange exchange = new Exchange(process.network(Traffic.CALLS), List.of(process.newLane()));
+    process.network(Traffic.CALLS).listen(exchange.listener());
     return exchange.endpointFor(Exchange.CONTROL_SLOT);
   }
 

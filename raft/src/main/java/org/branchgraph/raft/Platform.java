@@ -1,0 +1,39 @@
+package org.branchgraph.raft;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.branchgraph.raft.wal.Folder;
+import org.branchgraph.raft.wal.LocalFolder;
+import org.branchgraph.raft.wal.Wal;
+
+/**
+ * What a node's logs take from its machine, besides lanes and sockets.
+ *
+ * @param syncs for the log's syncs alone, which must never queue behind other work
+ * @param salts is used by several threads
+ * @param transferRate the bytes a second for all snapshots together
+ */
+public record Platform(
+    Folder folder,
+    int segmentBytes,
+    Background syncs,
+    Background workers,
+    LongSupplier wallMillis,
+    RandomGenerator salts,
+    long transferRate) {
+
+  static Platform local(Path folder, Alarm alarm) {
+    // Loading 128 MiB a second takes most of a core, which a small node's clients would miss.
+    long transferRate = Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
+    return new Platform(
+        new LocalFolder(folder),
+        Wal.SEGMENT_BYTES,
+        Threads.one("log-sync", alarm),
+        Threads.many("log-worker", alarm),
+        System::currentTimeMillis,
+        new SecureRandom(),
+        transferRate);
+  }
+}

@@ -1,0 +1,45 @@
+package org.branchgraph.sim.world;
+
+import org.branchgraph.core.net.Network;
+import org.jspecify.annotations.Nullable;
+
+/** A process's connections for one kind of traffic. */
+final class SimPort implements Network {
+
+  private final SimProcess process;
+  private final Traffic traffic;
+  private @Nullable Listener listener;
+
+  SimPort(SimProcess process, Traffic traffic) {
+    this.process = process;
+    this.traffic = traffic;
+  }
+
+  @Override
+  public String self() {
+    return process.host().address();
+  }
+
+  @Override
+  public void send(String node, byte[] frame) {
+    process.host().world().network().send(this, node, frame);
+  }
+
+  @Override
+  public boolean reaches(String node) {
+    return process.host().world().network().connects(self(), node);
+  }
+
+  @Override
+  public void listen(Listener newListener) {
+    listener = newListener;
+  }
+
+  Traffic traffic() {
+    return traffic;
+  }
+
+  @Nullable Listener listener() {
+    return process.ended().isDone() ? null : listener;
+  }
+}
