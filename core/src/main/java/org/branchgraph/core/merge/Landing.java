@@ -8,6 +8,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.LayerStates;
@@ -51,20 +52,20 @@ final class Landing {
     if (driver.job().getEpoch() == 0) {
       long epoch = latest();
       driver.change((update, job) -> job.setEpoch(epoch));
-      tell(LayerHold.Phase.FROZEN, 0);
+      tell(LayerHold.Phase.FROZEN);
     }
   }
 
   void thaw() {
     if (driver.job().getEpoch() != 0) {
-      tell(LayerHold.Phase.RELEASED, 0);
+      tell(LayerHold.Phase.RELEASED);
       driver.change((update, job) -> job.clearEpoch());
     }
   }
 
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
   void commit(MergeResult result, long settledAt) {
-    tell(LayerHold.Phase.SEALED, 0);
+    tell(LayerHold.Phase.SEALED);
     long stamp = latest();
     driver.change(
         (update, job) -> {
@@ -87,7 +88,7 @@ final class Landing {
       copy(stamp);
     }
     if (driver.job().getEpoch() != 0) {
-      tell(LayerHold.Phase.RELEASED, 0);
+      tell(LayerHold.Phase.RELEASED);
     }
     Job job = driver.job();
     driver.finish(
@@ -105,7 +106,7 @@ final class Landing {
     driver.lease(() -> gateway.transactions().lease(stamp - 1));
     // A target that was deleted meanwhile is finished too, since it may have forks or come back.
     if (gateway.catalog().view().branch(target) != null) {
-      tell(LayerHold.Phase.DECIDED, stamp - 1);
+      announce(gateway, driver.job(), driver.step());
       LayerWriter pieces =
           new LayerWriter(gateway.router(), target, driver.job().getEpoch(), stamp);
       new Spool(driver, pieceRecords).copyTo(pieces, share -> shareCopied += (float) share);
@@ -121,15 +122,28 @@ final class Landing {
         });
   }
 
-  private void tell(LayerHold.Phase phase, long readableUntil) {
-    if (gateway.catalog().view().branch(target) != null) {
-      LayerState.Builder state = LayerState.newBuilder().setLayer(target);
+  /** Lets the target's shards serve the stamp before a decided merge. Anybody may tell them. */
+  static void announce(Gateway gateway, Job job, Deadline deadline) {
+    long stamp = job.getEnding().getResult().getStamp();
+    if (stamp != 0 && !job.getCopied()) {
+      tell(gateway, job, LayerHold.Phase.DECIDED, stamp - 1, deadline);
+    }
+  }
+
+  private void tell(LayerHold.Phase phase) {
+    tell(gateway, driver.job(), phase, 0, driver.step());
+  }
+
+  private static void tell(
+      Gateway gateway, Job job, LayerHold.Phase phase, long readableUntil, Deadline deadline) {
+    if (gateway.catalog().view().branch(job.getTarget()) != null) {
+      LayerState.Builder state = LayerState.newBuilder().setLayer(job.getTarget());
       state
           .getHoldBuilder()
-          .setEpoch(driver.job().getEpoch())
+          .setEpoch(job.getEpoch())
           .setPhase(phase)
           .setReadableUntil(readableUntil);
-      LayerStates.tell(gateway.router(), state.build(), driver.step());
+      LayerStates.tell(gateway.router(), state.build(), deadline);
     }
   }
 }

@@ -28,6 +28,10 @@ public final class MergeJanitor {
 
   private void watch() {
     for (Job seen : gateway.catalog().view().rows(Driver.JOBS, "").values()) {
+      // Weak reads wait for this, and a driver may die between its decision and telling of it.
+      gateway
+          .lane()
+          .start(() -> Landing.announce(gateway, seen, gateway.lane().deadline(WATCH_MILLIS)));
       // A driver's clock may be ahead as well as behind.
       if (Math.abs(gateway.clock().now() - seen.getTouchedAt()) > SILENCE_MAX) {
         Driver.claim(
