@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +62,10 @@ final class LaneLoads {
   /** Of the idlest. */
   double least() {
     return busy[idlest()];
+  }
+
+  double mean() {
+    return Arrays.stream(busy).average().orElseThrow();
   }
 
   double busy(int lane) {

@@ -176,7 +176,7 @@ final class Relief {
     }
     Seat to =
         plan.successors(group)
-            .min(Comparator.comparingDouble(seat -> seat.lanes.least()))
+            .min(Comparator.comparingDouble(seat -> seat.lanes.mean()))
             .orElse(from);
     plan.split(group, position, to, "it is too busy for one lane");
     return true;
