@@ -27,6 +27,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 import org.branchgraph.sim.SimNode;
@@ -359,7 +360,9 @@ class RevivalTest {
 
   /** Cuts the node off while it has a transaction open, which may have read the new garbage. */
   private static void holdsBack(Scene others, SimNode node, String garbage) {
-    draw(others.main, garbage);
+    long drawn = draw(others.main, garbage);
+    // A shard that has just changed its leader stamps ahead of the clock.
+    others.world.sleep(Math.max(0, Stamps.toUnixMicros(drawn) - others.world.unixMicros()) / 1000);
     present(others.cluster.client(node).branch("main").weak(), "root");
     others.cluster.isolate(List.of(node));
     others.age();

@@ -79,6 +79,8 @@ class InheritedReadsTest {
         basin -> {
           SimBranch fork = basin.main.fork("fork");
           read(fork.weak(), HUB);
+          // Followers can serve the fork point once a heartbeat has told them that it is committed.
+          basin.world.sleep(300);
           for (String slow : basin.replicas) {
             Runnable heal = basin.delayReadsFrom(slow);
             long began = basin.world.millis();
