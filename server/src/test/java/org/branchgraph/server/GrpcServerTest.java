@@ -38,12 +38,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.branchgraph.api.Accepted;
+import org.branchgraph.api.CallHeaders;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
@@ -65,6 +67,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The front end over TLS, with a stand-in for the node behind it. */
 @Timeout(60)
@@ -87,7 +91,7 @@ class GrpcServerTest {
 
   private final Semaphore largeReceived = new Semaphore(0);
   private final List<Runnable> heldBack = new ArrayList<>();
-  private final Lanes lanes = new Lanes(1, 1);
+  private final Lanes lanes = new Lanes(3, 1);
   private final Semaphore streamClosed = new Semaphore(0);
   private final List<ManagedChannel> channels = new ArrayList<>();
   private Path host;
@@ -114,7 +118,7 @@ class GrpcServerTest {
         new GrpcServer(
             new InetSocketAddress(HOST, 0),
             Credentials.identity(host),
-            List.of(new Echo()),
+            List.of(new Echo(lanes.all().getFirst())),
             new Metrics(),
             new HeapBudget(heapBytes));
     channel = connect();
@@ -165,6 +169,41 @@ class GrpcServerTest {
     }
     session.cancel("done", null);
     assertThat(streamClosed.tryAcquire(30, SECONDS)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConnectionMovesToTheLaneThatItAsksForAndThenNeedsNoOther(boolean tls) throws Exception {
+    server.disconnect();
+    server =
+        new GrpcServer(
+            new InetSocketAddress(HOST, 0),
+            tls ? Credentials.identity(host) : null,
+            lanes.all().stream().<Frontend>map(Echo::new).toList(),
+            new Metrics(),
+            new HeapBudget(HEAP_BYTES));
+    trust = tls ? trust : InsecureChannelCredentials.create();
+    Metadata headers = new Metadata();
+    headers.put(CallHeaders.LANE, "3");
+    var asking = MetadataUtils.newAttachHeadersInterceptor(headers);
+    List<BlockingClientCall<Requests, Replies>> sessions = new ArrayList<>();
+    // One is accepted on each lane.
+    for (int i = 0; i < 3; i++) {
+      Channel toLane = ClientInterceptors.intercept(with(TOKEN, connect()), asking);
+      sessions.add(TransactionsGrpc.newBlockingV2Stub(toLane).session());
+      sessions.getLast().write(askingFor(0));
+      sessions.getLast().read();
+    }
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    lanes.all().subList(0, 2).forEach(other -> other.execute(freed::join));
+    try {
+      for (var session : sessions) {
+        session.write(askingFor(0));
+        assertThat(session.read(30, SECONDS).getRepliesCount()).isOne();
+      }
+    } finally {
+      freed.complete(null);
+    }
   }
 
   @Test
@@ -451,10 +490,15 @@ class GrpcServerTest {
 
   /** A request's timeout stands for the size of its reply. */
   private final class Echo implements Frontend {
+    private final Lane lane;
+
+    Echo(Lane lane) {
+      this.lane = lane;
+    }
 
     @Override
     public Lane lane() {
-      return lanes.all().getFirst();
+      return lane;
     }
 
     @Override

@@ -34,11 +34,7 @@ final class HelloReader extends ChannelInboundHandlerAdapter {
       hello = Hello.parse((byte[]) frame);
       String node = hello.node();
       Links links = networks.apply(hello.traffic()).links(hello.lane());
-      channel
-          .deregister()
-          .addListener(
-              left ->
-                  links.loop().register(channel).addListener(came -> accept(channel, links, node)));
+      Sockets.move(channel, links.loop(), () -> accept(channel, links, node));
     }
   }
 

@@ -9,9 +9,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.net.SocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +34,7 @@ final class Connections {
 
   private final Backlog.Budget ofClients;
   private final Backlog.Budget ofStrangers;
+  private final List<EventLoop> loops;
   private final int max;
   private final Semaphore places;
   private final Lobby<ChannelHandlerContext> lobby;
@@ -40,7 +44,8 @@ final class Connections {
    * @param afforded how many the heap has room for
    * @param backlogBytesMax for those with a good token; the others have a quarter as much
    */
-  Connections(int afforded, long backlogBytesMax) {
+  Connections(int afforded, long backlogBytesMax, List<EventLoop> loops) {
+    this.loops = loops;
     ofClients = new Backlog.Budget(backlogBytesMax);
     ofStrangers = new Backlog.Budget(backlogBytesMax / 4);
     max = Math.min(afforded, Descriptors.FOR_CLIENTS);
@@ -78,8 +83,24 @@ final class Connections {
       var connection = new Connection(ends);
       channel
           .pipeline()
-          .addFirst(connection, new Backlog(() -> connection.admitted ? ofClients : ofStrangers));
+          .addFirst(
+              connection,
+              new Backlog(() -> connection.admitted ? ofClients : ofStrangers),
+              new FirstRead());
       context.fireChannelRead(accepted);
+    }
+  }
+
+  /** Only by then has gRPC added TLS, above which the steering belongs. */
+  private final class FirstRead extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object read) {
+      ChannelHandlerContext tls = context.pipeline().context(SslHandler.class);
+      context
+          .pipeline()
+          .addAfter((tls == null ? context : tls).name(), null, new LaneSteering(loops));
+      context.pipeline().remove(this);
+      context.fireChannelRead(read);
     }
   }
 

@@ -4,7 +4,6 @@ import static io.grpc.ServerInterceptors.intercept;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.branchgraph.api.CallHeaders.LANE;
 
-import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -20,8 +19,10 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class GrpcServer {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
   private static final int UNARY_CALLS_MAX = 4096;
+  private static final int KEEPALIVE_SECONDS = 60;
 
   private final List<Frontend> frontends;
   private final Metrics metrics;
@@ -79,6 +81,7 @@ public final class GrpcServer {
     this.frontends = frontends;
     this.metrics = metrics;
     long heapBytes = heap.heapBytes();
+    loops = frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
     Intake intake =
         new Intake(
             heap.open(Math.max(MESSAGE_BYTES_MAX, heapBytes / INTAKES_PER_HEAP)),
@@ -91,24 +94,30 @@ public final class GrpcServer {
     int streamsMax = Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM);
     Places streams = new Places(streamsMax);
     connections =
-        new Connections(streamsMax, Math.max(MESSAGE_BYTES_MAX, heapBytes / BACKLOGS_PER_HEAP));
+        new Connections(
+            streamsMax, Math.max(MESSAGE_BYTES_MAX, heapBytes / BACKLOGS_PER_HEAP), loops);
     metrics.gauge("connections", "Of clients, authenticated or not", connections::count);
     setServing(false);
-    loops = frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
     server =
         NettyServerBuilder.forAddress(address, credentials(identity))
             .channelFactory(connections::newListener)
             .bossEventLoopGroup(loops.getFirst())
             .workerEventLoopGroup(new LoopGroup(loops))
             .withOption(ChannelOption.SO_REUSEADDR, true)
+            // That of the peers' connections, which share these threads.
+            .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
             .directExecutor()
             .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MESSAGE_BYTES_MAX)
             .addStreamTracerFactory(intake)
             .addStreamTracerFactory(outflow)
             .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION_MAX)
-            .keepAliveTime(60, SECONDS)
-            .keepAliveTimeout(60, SECONDS)
+            // The kernel looks for dead clients. gRPC's timer would not move with its connection.
+            .keepAliveTime(Long.MAX_VALUE, SECONDS)
+            .withChildOption(ChannelOption.SO_KEEPALIVE, true)
+            .withChildOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+            .withChildOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS / 6)
+            .withChildOption(EpollChannelOption.TCP_USER_TIMEOUT, 2 * KEEPALIVE_SECONDS * 1000)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addServices(services().stream().map(each -> intercept(each, streams)).toList())
@@ -176,11 +185,10 @@ public final class GrpcServer {
    */
   private SessionCall session(ServerCall<Requests, Replies> call, Metadata headers) {
     Connections.Connection connection = connections.of(call);
-    Integer asked = Ints.tryParse(Strings.nullToEmpty(headers.get(LANE)));
-    int lane =
-        asked == null
-            ? Iterables.indexOf(loops, EventLoop::inEventLoop) + connection.countSession()
-            : asked - 1;
+    int lane = LaneSteering.laneNamedBy(headers.get(LANE), loops.size());
+    if (lane < 0) {
+      lane = Iterables.indexOf(loops, EventLoop::inEventLoop) + connection.countSession();
+    }
     Frontend frontend = frontends.get(Math.floorMod(lane, frontends.size()));
     return new SessionCall(call, headers, connection, frontend, metrics).start();
   }

@@ -1,5 +1,7 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INTERNAL;
+
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -55,16 +57,24 @@ final class SessionCall extends LaneCall<Requests, Replies> {
       return;
     }
     Intake.Weight weight = share.endMessage();
-    inFiber(
-        () -> {
-          if (stream != null) {
-            heavy.received(requests, weight);
-            meter.received(requests);
-            stream.receive(requests);
-            batchesOwed++;
-            readOn();
-          }
-        });
+    lane.execute(() -> receive(requests, weight));
+  }
+
+  /** Needs no fiber, since each request gets its own. */
+  private void receive(Requests requests, Intake.Weight weight) {
+    if (stream == null) {
+      return;
+    }
+    try {
+      heavy.received(requests, weight);
+      meter.received(requests);
+      stream.receive(requests);
+      batchesOwed++;
+      readOn();
+    } catch (RuntimeException bug) {
+      lane.report(bug);
+      fail(INTERNAL.because("internal error; see the node's log: " + bug));
+    }
   }
 
   @Override
@@ -94,7 +104,7 @@ final class SessionCall extends LaneCall<Requests, Replies> {
     }
   }
 
-  /** Asks for several at once, since each asking wakes a network thread. */
+  /** Asks for several at once, since each asking may wake the lane that has the socket. */
   private void readOn() {
     if (stream != null && batchesOwed >= BATCHES_AHEAD / 2 && unsent.bytes() < UNSENT_BYTES_MAX) {
       call.request(batchesOwed);
