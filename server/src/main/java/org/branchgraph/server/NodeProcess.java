@@ -2,6 +2,7 @@ package org.branchgraph.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.util.ResourceLeakDetector;
 import java.io.IOError;
 import java.io.IOException;
 import java.util.Objects;
@@ -36,6 +37,8 @@ public final class NodeProcess {
 
   /** Starts the node, and returns once it listens. It serves when it has found its cluster. */
   public static void start(ServerSettings settings) throws IOException {
+    // Its sampling takes stack traces, and its wrappers slow every call on a buffer.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Certificates certificates = Certificates.load(settings.credentials());
     DataFolder folder = DataFolder.open(settings.dir(), settings.address().forPeers());
     if (settings.rules().getReplicas() == 1) {
@@ -77,7 +80,13 @@ public final class NodeProcess {
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
     TlsIdentity tls = address.isLoopback() ? null : Credentials.identity(settings.credentials());
     clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics, node.heap());
-    new WebServer(address.httpSocket(), tls, node.frontends().getFirst(), metrics, node::isReady);
+    new WebServer(
+        address.httpSocket(),
+        tls,
+        node.frontends().getFirst(),
+        node.tokenChecks(),
+        metrics,
+        node::isReady);
   }
 
   private NodeSettings nodeSettings(DataFolder folder) throws IOException {

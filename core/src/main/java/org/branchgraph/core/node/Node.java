@@ -127,6 +127,13 @@ public final class Node {
     return List.copyOf(entrances);
   }
 
+  /**
+   * Checks tokens on the control lane, which a busy data lane does not hold up. Serves no calls.
+   */
+  public Frontend tokenChecks() {
+    return new Entrance(gateway(), new Api(), membership);
+  }
+
   /** The control lane's, for jobs that run inside the node. Use it on that lane. */
   public Gateway gateway() {
     return gates.getFirst().gateway();

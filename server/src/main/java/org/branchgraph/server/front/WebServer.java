@@ -30,7 +30,7 @@ public final class WebServer implements AutoCloseable {
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
   }
 
-  private final Backend backend;
+  private final Backend scrapers;
   private final Metrics metrics;
   private final BooleanSupplier ready;
   private final HttpServer server;
@@ -40,17 +40,18 @@ public final class WebServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable TlsIdentity identity,
       Frontend frontend,
+      Frontend tokenChecks,
       Metrics metrics,
       BooleanSupplier ready)
       throws IOException {
-    this.backend = new LaneBackend(frontend);
+    this.scrapers = new LaneBackend(tokenChecks);
     this.metrics = metrics;
     this.ready = ready;
     server = bind(address, identity);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/health", this::health);
     server.createContext("/metrics", this::metrics);
-    server.createContext("/", new Console(backend, WebServer::tokenIn));
+    server.createContext("/", new Console(new LaneBackend(frontend), WebServer::tokenIn));
     server.start();
   }
 
@@ -78,7 +79,7 @@ public final class WebServer implements AutoCloseable {
 
   private void metrics(HttpExchange exchange) throws IOException {
     try {
-      backend.requireReader(tokenIn(exchange.getRequestHeaders()));
+      scrapers.requireReader(tokenIn(exchange.getRequestHeaders()));
     } catch (Failure failure) {
       boolean later = failure.isTransient();
       respond(exchange, later ? 503 : 403, later ? "not serving" : "send a reader's bearer token");

@@ -20,8 +20,12 @@ public final class Lanes implements AutoCloseable {
   /** Beyond one a core, because some offloaded work only waits for the disk. */
   private static final int SPARE_WORKERS = 4;
 
+  private static final long PROBE_MILLIS_MAX = 500;
+
   private final List<ThreadLane> lanes = new ArrayList<>();
   private final ThreadPoolExecutor workers;
+  private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
+  private long probedNanos;
 
   /** Makes the lanes, which queue their tasks until {@link #start}. */
   public Lanes(int count, int cores) throws IOException {
@@ -55,12 +59,21 @@ public final class Lanes implements AutoCloseable {
     return ((ThreadLane) lane).sockets();
   }
 
-  /** Measures how long a task waits for the busiest lane now. */
-  public double longestDelaySeconds() {
-    long start = System.nanoTime();
-    List<CompletableFuture<Long>> reached =
-        lanes.stream().map(lane -> lane.submit(lane::nanos)).toList();
-    return reached.stream().mapToLong(time -> time.join() - start).max().orElse(0) / 1e9;
+  /**
+   * Measures how long a task waits for the busiest lane now. One that is stuck is not waited for:
+   * the answer then is how long the task has waited so far, and the next call looks at it again.
+   */
+  public synchronized double longestDelaySeconds() {
+    if (probe.isDone()) {
+      probedNanos = System.nanoTime();
+      probe =
+          CompletableFuture.allOf(
+              lanes.stream()
+                  .map(lane -> lane.submit(lane::nanos))
+                  .toArray(CompletableFuture[]::new));
+    }
+    probe.copy().completeOnTimeout(null, PROBE_MILLIS_MAX, TimeUnit.MILLISECONDS).join();
+    return (System.nanoTime() - probedNanos) / 1e9;
   }
 
   public void start() {

@@ -93,6 +93,17 @@ class LanesTest {
     }
   }
 
+  @Test
+  void theDelayOfAStuckLaneIsToldAndGrows() {
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    other.execute(freed::join);
+    double first = lanes.longestDelaySeconds();
+    double second = lanes.longestDelaySeconds();
+    freed.complete(null);
+    assertThat(first).isGreaterThanOrEqualTo(0.5);
+    assertThat(second).isGreaterThanOrEqualTo(first + 0.5);
+  }
+
   private void spin() {
     lane.execute(this::spin);
   }
