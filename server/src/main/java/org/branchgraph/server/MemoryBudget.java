@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
  * @param machineBytes the memory of the machine, or the limit of the container
  */
 public record MemoryBudget(long heapBytes, long machineBytes) {
+  private static final long RUNTIME_BYTES_MIN = 384 << 20;
   private static final long OFF_HEAP_BYTES_MIN = 40 << 20;
 
   public static MemoryBudget ofThisProcess() {
@@ -35,7 +36,7 @@ public record MemoryBudget(long heapBytes, long machineBytes) {
 
   /** Set aside for compiled code, stacks, the garbage collector and the buffers of sockets. */
   long runtimeBytes() {
-    return heapBytes / 4;
+    return RUNTIME_BYTES_MIN + heapBytes / 8;
   }
 
   private long offHeapBytes() {

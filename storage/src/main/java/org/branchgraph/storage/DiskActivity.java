@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 final class DiskActivity {
   private static final Path COUNTERS = Path.of("/proc/self/io");
   private static final String BYTES_READ = "read_bytes: ";
-  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final LongSupplier bytesRead;
