@@ -112,6 +112,7 @@ final class Rows {
     }
     List<Span> spans = new ArrayList<>();
     request.getReadsList().forEach(reads -> spans.addAll(reads.getSpansList()));
+    request.getOperationsList().forEach(operation -> spans.add(Spans.of(operation.getKey())));
     LayerRows rows = of(request.getLayer());
     for (Check check : request.getChecksList()) {
       if (request.getChecksCount() < BULK_MIN || !rows.isNotedLive(check.getKey())) {
