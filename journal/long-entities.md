@@ -69,6 +69,8 @@ On `mix.json`, whose lists are short, the ratios of new to old CPU were 1.01, 0.
 
 ## What remains
 
+The caches named here have since been [joined](row-cache.md).
+
 - On `main` and on the hot fork, strong transactions still queue for the hottest entities: their p99 was 5 to 28 s.
 - The nodes' CPU on `main` is spread over the log, the sockets and the compiler. All of `LayerScan` is 6%, mostly first loads of cold rows.
 - Above 8 MiB of links, about 140,000, the row is not kept, and finding the changes scans the store. They still travel alone.
