@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shortcuts {
   private static final int BRANCH_SLOTS = 8192;
+
+  /** A branch may be in any of so many slots. With one, those that share it evict each other. */
+  private static final int WAYS = 4;
+
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Branch[].class);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -36,7 +40,7 @@ final class Shortcuts {
   }
 
   void forgetBranch(int id) {
-    branches[slot(id)] = null;
+    Arrays.fill(branches, firstSlot(id), firstSlot(id) + WAYS, null);
   }
 
   void forgetShards() {
@@ -44,12 +48,21 @@ final class Shortcuts {
   }
 
   @Nullable Branch branch(int id) {
-    Branch branch = (Branch) SLOT.getAcquire(branches, slot(id));
-    return branch != null && branch.getId() == id ? branch : null;
+    for (int slot = firstSlot(id), end = slot + WAYS; slot < end; slot++) {
+      Branch branch = (Branch) SLOT.getAcquire(branches, slot);
+      if (branch != null && branch.getId() == id) {
+        return branch;
+      }
+    }
+    return null;
   }
 
   Branch remember(Branch branch) {
-    SLOT.setRelease(branches, slot(branch.getId()), branch);
+    int slot = firstSlot(branch.getId());
+    for (int last = slot + WAYS - 1; slot < last && branches[slot] != null; ) {
+      slot++;
+    }
+    SLOT.setRelease(branches, slot, branch);
     return branch;
   }
 
@@ -65,7 +78,7 @@ final class Shortcuts {
     return floor < 0 || position >= known.shards()[floor].getTo() ? null : known.shards()[floor];
   }
 
-  private static int slot(int id) {
-    return HashCommon.mix(id) & (BRANCH_SLOTS - 1);
+  private static int firstSlot(int id) {
+    return HashCommon.mix(id) & (BRANCH_SLOTS - WAYS);
   }
 }

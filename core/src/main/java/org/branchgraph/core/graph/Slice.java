@@ -54,6 +54,10 @@ public final class Slice extends ByteOutput {
     return Arrays.equals(array, from, to, other, otherFrom, otherTo);
   }
 
+  public long hash() {
+    return Keys.wideHash(array, from, size());
+  }
+
   public int compareTo(Slice other) {
     return Arrays.compareUnsigned(array, from, to, other.array, other.from, other.to);
   }

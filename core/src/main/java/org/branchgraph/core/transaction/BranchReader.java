@@ -7,7 +7,6 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.view.InheritedRead;
 import org.branchgraph.core.view.Layer;
-import org.branchgraph.core.view.View;
 
 /** The layers of a branch that can be written, for transactions that choose their own stamp. */
 record BranchReader(Gateway gateway, Branch branch) {
@@ -16,8 +15,8 @@ record BranchReader(Gateway gateway, Branch branch) {
   }
 
   InheritedRead inherited(List<Span> spans, int limit, boolean content, Deadline deadline) {
-    View view = View.of(gateway.catalog().view(), branch, Long.MAX_VALUE);
-    return gateway.reader().inherited(view.inherited(), spans, limit, content, deadline);
+    List<Layer> below = gateway.reader().below(gateway.catalog().view(), branch);
+    return gateway.reader().inherited(below, spans, limit, content, deadline);
   }
 
   boolean hasShardsAtMost(int most) {

@@ -190,9 +190,8 @@ final class WeakSnapshot implements Snapshot {
         return reply;
       }
     }
-    View view = View.of(gateway.catalog().view(), layers.branch(), stamp);
     ReadRequest exact =
-        view.top()
+        View.layer(layers.branch(), stamp, false)
             .request(request.getSpansList(), request.getLimit(), request.getContent())
             .build();
     return gateway.reader().readLayerIfReachable(exact, deadline);

@@ -163,8 +163,9 @@ public final class InheritedCache {
     return (int) (hash >>> TAG_BITS) & (table.length() - WAYS);
   }
 
+  /** Spans that start alike get the same slots, since a read that misses one tries another. */
   private static long hash(Layer layer, Span span) {
-    long ends = (long) span.getFrom().hashCode() << Integer.SIZE ^ span.getTo().hashCode();
-    return HashCommon.murmurHash3(HashCommon.mix(ends) + layer.id());
+    long start = HashCommon.murmurHash3(Slice.of(span.getFrom()).hash() + layer.id());
+    return start ^ (span.getTo().byteAt(span.getTo().size() - 1) & TAG_MASK);
   }
 }

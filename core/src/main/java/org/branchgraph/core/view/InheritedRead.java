@@ -149,7 +149,9 @@ public final class InheritedRead {
     }
     if (page == null && depth == layers.size() - 1 && Spans.isWithinEntity(span)) {
       Span bucket = cache.readAhead.bucketOf(layer, span);
-      page = bucket == null ? null : cache.getWithin(layer, bucket, span);
+      // Taken out at its widest, so that one entry serves all uses of the entity.
+      Page whole = bucket == null ? null : cache.getWithin(layer, bucket, spans[index]);
+      page = whole == null ? null : Pages.within(whole, span);
     }
     if (page != null) {
       spans[index] = span;

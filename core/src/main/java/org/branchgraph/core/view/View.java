@@ -39,7 +39,8 @@ public record View(List<Layer> layers) {
     return new View(layers);
   }
 
-  private static Layer layer(Branch branch, long stamp, boolean pinned) {
+  /** The branch's own layer at a stamp. */
+  public static Layer layer(Branch branch, long stamp, boolean pinned) {
     if (branch.getParent() != 0 && stamp <= branch.getForkedAt()) {
       return Layer.unborn(branch.getId(), stamp);
     } else if (!branch.getMirror()) {

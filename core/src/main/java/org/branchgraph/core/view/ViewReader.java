@@ -6,6 +6,8 @@ import static org.branchgraph.core.shard.Router.Patience.PATIENT;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -69,6 +71,11 @@ public final class ViewReader {
     return layers.read(request, deadline, IMPATIENT);
   }
 
+  /** For {@link #inherited}: the layers below the branch's present state that may have records. */
+  public List<Layer> below(CatalogView catalog, Branch branch) {
+    return cache.filters.below(catalog, branch, this::filterOf);
+  }
+
   /** Starts reading a view's inherited layers. */
   public InheritedRead inherited(
       List<Layer> below, List<Span> spans, int limit, boolean content, Deadline deadline) {
@@ -76,7 +83,7 @@ public final class ViewReader {
         new InheritedRead.Source() {
           @Override
           public LayerFilters.Filter filter(Layer layer) {
-            return cache.filters.of(layer, lane, span -> firstPage(layer, span, 0).getPages(0));
+            return filterOf(layer);
           }
 
           @Override
@@ -94,6 +101,10 @@ public final class ViewReader {
           }
         };
     return new InheritedRead(below, spans, limit, content ? null : cache, source);
+  }
+
+  private LayerFilters.Filter filterOf(Layer layer) {
+    return cache.filters.of(layer, lane, span -> firstPage(layer, span, 0).getPages(0));
   }
 
   private ReadReply firstPage(Layer layer, Span span, int limit) {

@@ -74,6 +74,26 @@ class InheritedReadsTest {
   }
 
   @Test
+  void emptyLayersArePassedOverAndOthersAreNot() {
+    play(
+        basin -> {
+          SimBranch edited = basin.main.fork("first").fork("edited");
+          SimBranch before = edited.fork("before").fork("before-too");
+          edited.write(tx -> tx.unlink(id(0), "feeds", HUB, "a"));
+          SimBranch empty = edited.fork("empty");
+          SimBranch after = empty.fork("after").fork("after-too");
+          empty.write(tx -> tx.unlink(id(0), "feeds", HUB, "b"));
+          // What the layers hold is learned in the background, from the first round on.
+          for (int round = 0; round < 3; round++) {
+            assertThat(read(before.weak(), id(0)).getLinks().getLinksCount()).isEqualTo(2);
+            assertThat(read(after.weak(), id(0)).getLinks().getLinksCount()).isEqualTo(1);
+            assertThat(read(empty.weak(), id(0)).getLinks().getLinksCount()).isZero();
+            basin.world.sleep(100);
+          }
+        });
+  }
+
+  @Test
   void aLateReadIsAskedAgainElsewhere() {
     play(
         basin -> {
