@@ -26,6 +26,15 @@ final class JvmOptions {
   /** For processes that would spend more on the optimizing compiler than it gave back. */
   static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
+  /**
+   * A third of the compiler's work, for code that is an eighth slower. With full inlining, the
+   * compiler takes half of a small node for minutes. bin/branchgraph passes the same.
+   */
+  private static final List<String> LESS_INLINING =
+      List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+
+  private static final int SMALL_NODE_CORES_MAX = 2;
+
   private static final long HEAP_MIB_MIN = 192;
   private static final long HEAP_MIB_MAX = 8192;
 
@@ -51,6 +60,9 @@ final class JvmOptions {
     options.add("-Xmx" + heapMib + "m");
     boolean crowded = spec.nodes() > 2 * cores;
     options.addAll(crowded ? FRUGAL : brisk(cores, spec.nodes()));
+    if (!crowded && cores <= SMALL_NODE_CORES_MAX * spec.nodes()) {
+      options.addAll(LESS_INLINING);
+    }
     if (!crowded && heapMib >= HUGE_PAGES_FROM_MIB) {
       options.add("-XX:+UseTransparentHugePages");
       // A heap that has shrunk is marked again and again, for each large array.

@@ -41,9 +41,7 @@ public record ServerSettings(
         "a cluster is all on loopback or all off it; give --listen an address like the seeds'");
   }
 
-  /**
-   * The control lane, and one for most cores; the rest go to the network, the log and the store.
-   */
+  /** The control lane, and one for most cores; the rest go to the log and the store. */
   public static int defaultLanes() {
     int cores = Runtime.getRuntime().availableProcessors();
     return Math.clamp(1 + cores * 3 / 4, 2, LANES_MAX);
