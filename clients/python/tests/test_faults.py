@@ -2,7 +2,7 @@ import signal
 import socket
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from threading import Event
 
@@ -11,6 +11,7 @@ from cluster import Cluster, eventually
 from reading import props
 
 from branchgraph import Branch, OutcomeUnknown, Unavailable, connect
+from branchgraph._session import Waiter
 
 
 @contextmanager
@@ -52,6 +53,42 @@ def test_every_commit_counts_once_while_each_node_freezes_or_dies(
         finally:
             stop.set()
     assert props(branch) == {"flow": 1 + 9 + sum(worker.result() for worker in workers)}
+
+
+def test_commits_under_way_count_once_while_each_node_freezes_or_dies(
+    cluster: Cluster, branch: Branch
+) -> None:
+    commits = []
+
+    def start_some() -> None:
+        for _ in range(200):
+            tx = branch.transaction("weak")
+            tx.add("a", {"flow": 1})
+            commits.append(tx.commit_async())
+
+    for node in range(3):
+        start_some()
+        with frozen(cluster, node):
+            start_some()
+            wait(commits)
+    start_some()
+    cluster.signal(signal.SIGKILL, [n["address"] for n in cluster.nodes].index(branch._route.hint))
+    start_some()
+    wait(commits)
+    cluster.up()
+    assert all(commit.result() for commit in commits)
+    assert props(branch) == {"flow": 1 + len(commits)}
+
+
+def test_a_timeout_at_a_node_that_is_up_does_not_call_it_down(cluster: Cluster) -> None:
+    with cluster.connect(node=0) as db:
+        db.branches()
+        session = db._nodes.choose("", None).session()
+        never_answered = Waiter(0)
+        with pytest.raises(Unavailable, match="is up, but is overloaded"):
+            session.receive(never_answered, time.monotonic() + 0.5, movable=False)
+        with frozen(cluster, 0), pytest.raises(Unavailable, match="check that the cluster is up"):
+            session.receive(never_answered, time.monotonic() + 3, movable=False)
 
 
 def test_without_a_majority_strong_work_is_refused_and_weak_reads_go_on_once_it_is_known_gone(

@@ -2,10 +2,12 @@
 
 import itertools
 import secrets
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, wait
 from datetime import datetime, timedelta, timezone
 from time import monotonic
-from typing import Literal, Protocol, TypeVar
+from typing import Any, Literal, Protocol, TypeVar
 
 from branchgraph import _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
@@ -25,6 +27,7 @@ When = int | str | datetime
 
 _RETRIES_MAX = 1000
 _LOST_NODES_MAX = 3
+_PIECES_UNDER_WAY = 6
 _IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain nothing by waiting.
 
 
@@ -98,6 +101,27 @@ class Branch:
                     raise
             if begin.retries > _IMMEDIATE_RETRIES:
                 backoff(begin.retries - _IMMEDIATE_RETRIES - 1)
+
+    def write_frame(self, frame: Any) -> int | None:
+        """Sets each row's props, as `Transaction.set_frame` does, in as many commits as it takes.
+
+        Returns the highest of their stamps, or None if there are no rows. After an error, some of
+        the rows may have been written; writing them again is harmless.
+        """
+        from branchgraph import _frames
+
+        under_way: deque[Future[int]] = deque()
+        stamps = []
+        try:
+            for piece in _frames.pieces(frame):
+                if len(under_way) == _PIECES_UNDER_WAY:
+                    stamps.append(under_way.popleft().result())
+                transaction = self.transaction("weak")
+                transaction._set_pieces([piece])
+                under_way.append(transaction.commit_async())
+        finally:
+            wait(under_way)  # None may take effect after what the caller does next.
+        return max([*stamps, *(commit.result() for commit in under_way)], default=None)
 
     def fork(
         self, name: str, at: When | None = None, *, ttl: float | timedelta | None = None

@@ -2,6 +2,7 @@
 
 import threading
 from functools import partial
+from typing import NamedTuple
 
 from branchgraph._errors import (
     CutOff,
@@ -13,7 +14,8 @@ from branchgraph._errors import (
     from_problem,
 )
 from branchgraph._nodes import Attempts, Node, Nodes
-from branchgraph._session import Session
+from branchgraph._pipeline import Started
+from branchgraph._session import Session, Waiter
 from branchgraph.v1.transactions_pb2 import (
     Begin,
     Commit,
@@ -30,6 +32,7 @@ _PIECE_BYTES = 2 << 20
 _SMALL_EDITS = 1000
 # More tries would only add to the load of a cluster that refuses because it is overloaded.
 _REFUSALS_MAX = 3
+_COMMIT = Request(commit=Commit(resumable=True))
 
 
 class Route:
@@ -43,11 +46,38 @@ class Route:
         self.own_last = 0
         # This client has deleted the branch, which a node may take a moment longer to hear.
         self.deleted = False
+        self._lane = 0
         self._lock = threading.Lock()
 
     def committed(self, stamp: int) -> None:
         with self._lock:
             self.own_last = max(self.own_last, stamp)
+
+    def lane_at(self, node: Node) -> int:
+        """The node's lane that leads the branch, or 0 for any."""
+        return self._lane if node.address == self.hint else 0
+
+    def learn(self, reply: Reply, address: str) -> None:
+        if reply.better_node:
+            self.hint, self._lane = reply.better_node, 0
+        elif reply.better_lane:
+            self.hint, self._lane = address, reply.better_lane
+
+
+class _Attempt(NamedTuple):
+    """A request that has been sent."""
+
+    attempts: Attempts
+    node: Node
+    session: Session
+    request: Request
+    waiter: Waiter
+    deadline: float
+    movable: bool
+
+    def succeeds_within(self, seconds: float) -> bool:
+        reply = self.waiter.reply if self.waiter.wait(seconds) else None
+        return reply is not None and reply.committed.stamp != 0
 
 
 class Conversation:
@@ -61,6 +91,9 @@ class Conversation:
         """`rerunnable` says that the caller runs it all again if the node is lost."""
         self.snapshot = 0
         self.snapshot_age = 0.0
+        self.is_bulk = False
+        """Its work would hold up the lane that leads the branch, and may take long."""
+        self.pipeline = route.nodes.pipeline
         self._session: Session | None = None
         self._route = route
         self._begin = begin
@@ -77,17 +110,17 @@ class Conversation:
         # A forgotten transaction would otherwise hold what it read for as long as the client lives.
         self.leave()
 
-    def exchange(self, edits: list[Edit], operation: Request) -> Reply:
+    def exchange(
+        self, edits: list[Edit], operation: Request, begun: _Attempt | None = None
+    ) -> Reply:
         """Sends edits and then an operation. After an error, the transaction is over."""
         if self._failure is not None:
             raise self._failure
-        if edits and self._anchor is None:
-            self._anchor = _owner(edits[0])
+        self._note_anchor(edits)
         try:
-            reply = self._persist(edits, operation)
+            reply = self._persist(edits, operation, begun)
         except BaseException as error:
-            self._failure = error if isinstance(error, Error) else self._interrupted()
-            self.leave()
+            self._fail(error)
             raise
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
@@ -95,6 +128,14 @@ class Conversation:
         if reply.entities.props_cursor and not operation.get.props_cursor:
             self._fetch_props(reply.entities, operation)
         return reply
+
+    def _fail(self, error: BaseException) -> None:
+        self._failure = error if isinstance(error, Error) else self._interrupted()
+        self.leave()
+
+    def _note_anchor(self, edits: list[Edit]) -> None:
+        if edits and self._anchor is None:
+            self._anchor = _owner(edits[0])
 
     def _fetch_props(self, entities: Entities, read: Request) -> None:
         """Completes the last entity, which has more props than a reply can hold."""
@@ -112,14 +153,34 @@ class Conversation:
         present = (prop for _, prop in sorted(props.items()) if prop.value.WhichOneof("kind"))
         entity.props.extend(present)
 
-    def commit(self, edits: list[Edit]) -> int:
+    def start_commit(self, edits: list[Edit]) -> Started:
+        """Sends the commit now, if that takes no waiting. Otherwise all is left to `finish`."""
+        begun = None
+        if edits and self._failure is None and _are_small(edits):
+            self._note_anchor(edits)
+            try:
+                attempts = Attempts(self._route.nodes)
+                node = self._choose(attempts)
+                if self._session_at(node).greeted:
+                    begun = self._start(node, edits, _COMMIT, attempts)
+            except Unavailable:
+                pass  # The connection has just ended, so nothing was sent.
+            except Error as error:
+                self._fail(error)  # For `finish` to raise.
+            except BaseException as error:
+                self._fail(error)
+                raise
+        succeeds_within = begun.succeeds_within if begun else lambda _: False
+        return Started(succeeds_within, partial(self.commit, edits, begun))
+
+    def commit(self, edits: list[Edit], begun: _Attempt | None = None) -> int:
         reader = self._observed and self._anchor is None and not edits
         if reader and not self._begin.strong and self._failure is None:
             self.leave()  # A weak reader has nothing to validate.
             return self.snapshot
-        committed = self.exchange(edits, Request(commit=Commit(resumable=True))).committed
+        committed = self.exchange(edits, _COMMIT, begun).committed
         while committed.unfinished:  # The node is still at work on a large delete.
-            committed = self.exchange([], Request(commit=Commit(resumable=True))).committed
+            committed = self.exchange([], _COMMIT).committed
         stamp = committed.stamp
         if self._anchor is not None:
             self._route.committed(stamp)
@@ -135,19 +196,17 @@ class Conversation:
         if session is not None:
             session.roll_back(self._id)
 
-    def _persist(self, edits: list[Edit], operation: Request) -> Reply:
-        if self._route.deleted:
-            raise NotFound("the branch has been deleted")
-        attempts = Attempts(self._route.nodes)
+    def _persist(self, edits: list[Edit], operation: Request, begun: _Attempt | None) -> Reply:
+        attempts = begun.attempts if begun else Attempts(self._route.nodes)
         refusals = 0
         while True:
-            first = not self._observed
-            node = attempts.next(self._route.hint) if first or self._node is None else self._node
-            self._node = node
+            node = begun.node if begun else self._choose(attempts)
+            attempt, begun = begun, None
             try:
-                return self._attempt(node, edits, operation, attempts)
+                return self._finish(attempt or self._start(node, edits, operation, attempts))
             except Unavailable as error:
                 self.leave()
+                first = not self._observed
                 if isinstance(error, CutOff):
                     attempts.cut_off(node, error.unreached)
                     if first:
@@ -156,13 +215,24 @@ class Conversation:
                 if not attempts.failed(node) or not first or refusals == _REFUSALS_MAX:
                     raise
 
-    def _attempt(
+    def _choose(self, attempts: Attempts) -> Node:
+        if not self._observed or self._node is None:
+            self._node = attempts.next(self._route.hint)
+        return self._node
+
+    def _session_at(self, node: Node) -> Session:
+        return self._session or node.session_on(0 if self.is_bulk else self._route.lane_at(node))
+
+    def _start(
         self, node: Node, edits: list[Edit], operation: Request, attempts: Attempts
-    ) -> Reply:
-        session = self._session or node.session()
+    ) -> _Attempt:
+        """Sends everything. It waits only for a new connection, and for edits that go ahead."""
+        if self._route.deleted:
+            raise NotFound("the branch has been deleted")
+        session = self._session_at(node)
         session.await_greeting(attempts.deadline, attempts.may_move())
         *ahead, last = _pieces(edits, operation)
-        small = not self._observed and not ahead and len(edits) < _SMALL_EDITS
+        small = not (self._observed or self.is_bulk or ahead) and len(edits) < _SMALL_EDITS
         deadline = attempts.attempt_deadline() if small else attempts.deadline
         if self._session is None:
             self._session, self._id = session, next(self._route.nodes.sequence)
@@ -171,38 +241,43 @@ class Conversation:
             (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
         movable = (self._rerunnable or not self._observed) and attempts.may_move()
         for piece in ahead:
-            self._checked(self._ask(session, piece, attempts.deadline, movable))
-        if not last.HasField("commit"):
-            return self._checked(self._ask(session, last, deadline, movable))
-        last.commit.id.client = self._route.nodes.client_id
-        last.commit.id.sequence = next(self._route.nodes.sequence)
-        self.ended()
-        if self._anchor is None:
-            return self._checked(self._ask(session, last, deadline, movable))
-        return self._commit(node, session, last, min(deadline, attempts.share(3 / 4)), attempts)
+            piece.transaction = self._id
+            self._checked(self._noted(session.ask(piece, attempts.deadline, movable), session))
+        last.transaction = self._id
+        if last.HasField("commit"):
+            last.commit.id.client = self._route.nodes.client_id
+            last.commit.id.sequence = next(self._route.nodes.sequence)
+            self.ended()
+            if self._anchor is not None:
+                self._sent = last
+                deadline, movable = min(deadline, attempts.share(3 / 4)), attempts.may_move()
+        waiter = session.send(last, deadline)
+        return _Attempt(attempts, node, session, last, waiter, deadline, movable)
 
-    def _commit(
-        self, node: Node, session: Session, request: Request, deadline: float, attempts: Attempts
-    ) -> Reply:
-        """Sends a commit, once. Without a clear answer, asks the cluster what became of it."""
-        self._sent = request
-        cause: Error = NodeLost.at(node.address, "nothing was committed")
+    def _finish(self, attempt: _Attempt) -> Reply:
+        if attempt.request is self._sent:
+            return self._finish_commit(attempt)
+        return self._checked(self._receive(attempt))
+
+    def _finish_commit(self, attempt: _Attempt) -> Reply:
+        """A commit is sent once. Without a clear answer, asks the cluster what became of it."""
+        cause: Error
         try:
-            reply = self._ask(session, request, deadline, attempts.may_move())
-        except Error:
-            pass
+            reply = self._receive(attempt)
+        except Error as lost:
+            cause = NodeLost(f"nothing was committed; {lost}")
         else:
             if reply.committed.unfinished:
-                self._session, self._sent = session, None
+                self._session, self._sent = attempt.session, None
             if not reply.HasField("problem"):
                 return reply
-            problem = from_problem(reply.problem)
-            if type(problem) is Error:
-                cause = problem
-            elif not isinstance(problem, OutcomeUnknown):
-                raise problem
-        attempts.failed(node)
-        stamp = _resolve(self._route, self._question(request), attempts)
+            cause = from_problem(reply.problem)
+            if isinstance(cause, OutcomeUnknown):
+                cause = NodeLost(f"nothing was committed; {NodeLost.slow(attempt.node.address)}")
+            elif type(cause) is not Error:
+                raise cause
+        attempt.attempts.failed(attempt.node)
+        stamp = _resolve(self._route, self._question(attempt.request), attempt.attempts)
         if stamp is None:
             raise cause
         return Reply(committed=Committed(stamp=stamp))
@@ -220,11 +295,12 @@ class Conversation:
         ask = partial(_resolve, self._route, self._question(self._sent))
         return OutcomeUnknown("the commit was interrupted; call resolve() to learn its fate", ask)
 
-    def _ask(self, session: Session, request: Request, deadline: float, movable: bool) -> Reply:
-        request.transaction = self._id
-        reply = session.ask(request, deadline, movable)
-        if reply.better_node:
-            self._route.hint = reply.better_node
+    def _receive(self, attempt: _Attempt) -> Reply:
+        reply = attempt.session.receive(attempt.waiter, attempt.deadline, attempt.movable)
+        return self._noted(reply, attempt.session)
+
+    def _noted(self, reply: Reply, session: Session) -> Reply:
+        self._route.learn(reply, session.address)
         return reply
 
     def _checked(self, reply: Reply) -> Reply:
@@ -284,10 +360,17 @@ def _pieces(edits: list[Edit], operation: Request) -> list[Request]:
     return pieces
 
 
+def _are_small(edits: list[Edit]) -> bool:
+    """Whether they are few, and none would go ahead of the last request."""
+    return len(edits) < _SMALL_EDITS and sum(edit.ByteSize() for edit in edits[:-1]) < _PIECE_BYTES
+
+
 def _owner(edit: Edit) -> str:
     """The entity that an edit changes."""
     kind = edit.WhichOneof("kind") or ""
     change = getattr(edit, kind)
     if isinstance(change, str):
         return change
+    if kind == "set_frame":
+        return str(change.ids[0])
     return str(change.source if kind in ("link", "unlink") else change.id)

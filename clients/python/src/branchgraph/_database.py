@@ -51,7 +51,7 @@ class Database:
         self.close()
 
     def close(self) -> None:
-        """Ends all open transactions."""
+        """Waits for what `commit_async` has begun, and ends all open transactions."""
         self._finalizer()
 
     def branch(self, name: str) -> Branch:

@@ -27,6 +27,14 @@ class NodeLost(Unavailable):
         advice = "try again, and check that the cluster is up"
         return cls(f"no answer from {address} ({cause}); {advice}")
 
+    @classmethod
+    def slow(cls, address: str) -> "NodeLost":
+        """The node is up, and the time ran out all the same."""
+        return cls(
+            f"timed out: {address} is up, but is overloaded or waits for other nodes;"
+            " try again later, or allow a longer timeout"
+        )
+
 
 class CutOff(NodeLost):
     """The node cannot reach a replica that is fresh enough. `unreached` names those it misses."""

@@ -1,7 +1,6 @@
 """The nodes that the client may use, the choice among them, and a call's tries."""
 
 import itertools
-import os
 import random
 import secrets
 import threading
@@ -15,7 +14,8 @@ from google.protobuf.message import Message
 
 from branchgraph._config import Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
-from branchgraph._session import SLOW, M, Session
+from branchgraph._pipeline import Pipeline
+from branchgraph._session import SLOW, M, Session, is_forked, require_unforked
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
@@ -52,6 +52,7 @@ class Node:
         self._nodes = nodes
         self._lock = threading.Lock()
         self._session: Session | None = None
+        self._on_lanes: dict[int, Session] = {}
         self._failed_before = False
 
     def session(self) -> Session:
@@ -61,10 +62,27 @@ class Node:
                 raise InvalidArgument(_CLOSED)
             if self._session is None or self._session.end is not None:
                 self._failed_before = self._session is not None
-                self._session = Session(
-                    self.address, self._nodes.config, lambda: self._nodes.has_alternative_to(self)
-                )
+                self._session = Session(self.address, 0, self._nodes)
             return self._session
+
+    def session_on(self, lane: int) -> Session:
+        """The session that this lane of the node serves. Until that is open, the usual one."""
+        session = self._on_lanes.get(lane)
+        if session is not None and session.greeted and session.end is None:
+            return session
+        with self._lock:
+            session = self._on_lanes.get(lane)
+            due = session is None or (session.end and monotonic() - session.opened_at > _PROBE_GAP)
+            if lane and due and not self._nodes.closed:
+                self._on_lanes = {**self._on_lanes, lane: Session(self.address, lane, self._nodes)}
+        return self.session()
+
+    def _is_silent(self, session: Session) -> bool:
+        """Only a session that is waited on notices silence early, and that may be a lane's."""
+        return session.is_silent() or any(
+            each.greeted and each.end is None and each.is_silent()
+            for each in self._on_lanes.values()
+        )
 
     def is_healthy(self) -> bool:
         """Whether new work should come here. A failed node is probed in the background."""
@@ -77,7 +95,7 @@ class Node:
             return False
         return (
             (session.greeted or not self._failed_before)
-            and not session.is_silent()
+            and not self._is_silent(session)
             and not session.draining
             and monotonic() >= self.shunned_until
         )
@@ -85,27 +103,30 @@ class Node:
     def is_responsive(self) -> bool:
         """Whether it answers at all, healthy or not."""
         session = self._session
-        return bool(session and session.greeted and not session.end and not session.is_silent())
+        return bool(
+            session and session.greeted and not session.end and not self._is_silent(session)
+        )
 
     def is_out_of_reach(self) -> bool:
         """Whether its connection has failed or fallen silent. One still being made has not."""
         session = self._session
-        return session is not None and (session.end is not None or session.is_silent())
+        return session is not None and (session.end is not None or self._is_silent(session))
 
     def close(self) -> None:
         with self._lock:
-            session = self._session
-        if session is not None:
+            sessions = [self._session, *self._on_lanes.values()]
+        for session in filter(None, sessions):
             session.close(InvalidArgument(_CLOSED))
 
 
 class Nodes:
     def __init__(self, config: Config) -> None:
+        require_unforked()
         self.config = config
+        self.pipeline = Pipeline()
         self.closed = False
         self.client_id = secrets.randbits(64)
         self.sequence = itertools.count(1)
-        self._process = os.getpid()
         self._by_address = {address: Node(address, self) for address in config.nodes}
         # Serves whatever has no better place, so that a small client needs one connection.
         self._home = _random.choice(list(self._by_address.values()))
@@ -115,11 +136,7 @@ class Nodes:
 
     def choose(self, hint: str, avoid: Node | None) -> Node:
         """`hint` is the address that the cluster recommends; `avoid` has just failed the caller."""
-        if self._process != os.getpid():
-            raise InvalidArgument(
-                "a connection does not survive fork(); use threads, or start processes with"
-                " multiprocessing's 'spawn' method and connect in each"
-            )
+        require_unforked()
         for node in (self._named(hint), self._home):
             if node is not None and node is not avoid and node.is_healthy():
                 return node
@@ -143,9 +160,14 @@ class Nodes:
             self._by_address.setdefault(address, Node(address, self))
         return self._by_address.get(address)
 
-    def has_alternative_to(self, failing: Node) -> bool:
+    def learn(self, addresses: Iterable[str]) -> None:
+        """Notes nodes that are in service, which may outlast those of the config."""
+        for address in addresses:
+            self._named(address)
+
+    def has_alternative_to(self, address: str) -> bool:
         return bool(
-            self._find(lambda n: n is not failing and (n.is_healthy() or n.is_responsive()))
+            self._find(lambda n: n.address != address and (n.is_healthy() or n.is_responsive()))
         )
 
     def call(
@@ -173,10 +195,12 @@ class Nodes:
                 raise
 
     def close(self) -> None:
+        if is_forked():  # The connections are the parent's.
+            return
+        self.pipeline.close()
         self.closed = True
-        if self._process == os.getpid():
-            for node in list(self._by_address.values()):
-                node.close()
+        for node in list(self._by_address.values()):
+            node.close()
 
     def _find(self, wanted: Callable[[Node], bool]) -> Node | None:
         """Searches in random order, so that the clients of a failed node spread out."""

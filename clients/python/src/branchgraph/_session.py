@@ -1,11 +1,12 @@
 """One connection to one node, with the stream that carries its transactions."""
 
 import itertools
+import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from queue import Empty, SimpleQueue
 from time import monotonic
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -35,18 +36,46 @@ _CHANNEL_OPTIONS = [
 ]
 
 
-class _Waiter:
+# gRPC's threads and sockets belong to the first process that opens a channel.
+_grpc_process: int | None = None
+
+
+def is_forked() -> bool:
+    return _grpc_process is not None and _grpc_process != os.getpid()
+
+
+def require_unforked() -> None:
+    """Refuses at once what would otherwise hang until the timeout."""
+    if is_forked():
+        raise InvalidArgument(
+            "this process was forked from one that had connected, and gRPC does not survive fork();"
+            " use threads, or multiprocessing's 'spawn' method, and connect in each process"
+        )
+
+
+class Cluster(Protocol):
+    """What a session needs of the client's other nodes."""
+
+    config: Config
+
+    def has_alternative_to(self, address: str) -> bool: ...
+
+    def learn(self, addresses: Iterable[str]) -> None: ...
+
+
+class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("ready", "reply")
+    __slots__ = ("number", "ready", "reply")
 
-    def __init__(self) -> None:
+    def __init__(self, number: int) -> None:
+        self.number = number
         self.reply: Reply | None = None
         self.ready = threading.Lock()
         self.ready.acquire()
 
     def wait(self, seconds: float) -> bool:
-        return self.ready.acquire(timeout=seconds)
+        return self.reply is not None or self.ready.acquire(timeout=seconds)
 
 
 class Session:
@@ -56,23 +85,26 @@ class Session:
     slow request from a frozen node, and the stream's own sender renews idle transactions.
     """
 
-    def __init__(self, address: str, config: Config, has_alternative: Callable[[], bool]) -> None:
+    def __init__(self, address: str, lane: int, cluster: Cluster) -> None:
+        """`lane` names the node's thread that is to serve it; 0 leaves that to the node."""
         self.address = address
         self.opened_at = monotonic()
         self.end: Error | None = None
         self.greeted = False
         self.draining = False
         self._cut_off = False
-        self._has_alternative = has_alternative
+        self._cluster = cluster
         self._heard_at = self.opened_at
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
         self._cluster_now = 0
         self._settled = threading.Event()  # Greeted, or ended.
         self._ids = itertools.count(1)
-        self._waiters: dict[int, _Waiter] = {}
+        self._waiters: dict[int, Waiter] = {}
         self._outbox: SimpleQueue[bytes | None] = SimpleQueue()
-        self._headers = [("authorization", f"Bearer {config.token}")]
-        self._channel = _open_channel(address, config)
+        self._headers = [("authorization", f"Bearer {cluster.config.token}")]
+        if lane:
+            self._headers.append(("branchgraph-lane", str(lane)))
+        self._channel = _open_channel(address, cluster.config)
         self._stream = self._channel.stream_stream(
             "/branchgraph.v1.Transactions/Session", response_deserializer=Replies.FromString
         )(self._batches(), metadata=self._headers)
@@ -90,23 +122,29 @@ class Session:
             raise self._end_error()
 
     def ask(self, request: Request, deadline: float, movable: bool) -> Reply:
-        """Sends a request, after the greeting, and waits for its reply.
+        return self.receive(self.send(request, deadline), deadline, movable)
 
-        `movable` gives up as soon as the node falls silent, if another node could take over.
-        """
+    def send(self, request: Request, deadline: float) -> Waiter:
+        """Sends a request, after the greeting."""
         request.id = number = next(self._ids)
         left = deadline - monotonic()
         # The node gets less time than the client, so that its answer arrives.
         request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
         if request.HasField("commit"):
             request.commit.id.sent = self._cluster_now
-        self._waiters[number] = waiter = _Waiter()
+        batch = _batch_of(request)
+        self._waiters[number] = waiter = Waiter(number)
+        if self.end is None:
+            self._outbox.put(batch)
+        return waiter
+
+    def receive(self, waiter: Waiter, deadline: float, movable: bool) -> Reply:
+        """`movable` gives up as soon as the node falls silent, if another node could take over."""
         try:
-            if self.end is None:
-                self._send(request)
+            if self.end is None and waiter.reply is None:
                 self._await(waiter.wait, deadline, movable)
         finally:
-            self._waiters.pop(number, None)
+            self._waiters.pop(waiter.number, None)
         if waiter.reply is None:
             raise self._end_error()
         return waiter.reply
@@ -116,7 +154,7 @@ class Session:
         if self.end is None:
             request = Request(transaction=transaction)
             request.rollback.SetInParent()
-            self._send(request)
+            self._outbox.put(_batch_of(request))
 
     def call(
         self, method: str, request: Message, reply: type[M], deadline: float, movable: bool
@@ -143,6 +181,8 @@ class Session:
             self._await(wait, deadline, movable)
             return reply.FromString(future.result())
         except grpc.RpcError as failure:
+            if failure.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+                raise self._timed_out() from None
             raise from_rpc(self.address, failure) from None
         except grpc.FutureCancelledError:
             raise self._end_error() from None
@@ -158,18 +198,21 @@ class Session:
         self.end = self.end or cause
         self._stream.cancel()
 
-    def _send(self, request: Request) -> None:
-        batch = Requests(requests=(request,)).SerializeToString()
-        if len(batch) > _REQUEST_BYTES_MAX:
-            raise InvalidArgument("a request holds at most 95 MiB; ask for less")
-        self._outbox.put(batch)
+    def _has_alternative(self) -> bool:
+        return self._cluster.has_alternative_to(self.address)
+
+    def _timed_out(self) -> NodeLost:
+        """A node that answers pings is up, so the error must not send the user looking for it."""
+        if self.greeted and not self.is_silent():
+            return NodeLost.slow(self.address)
+        return NodeLost.at(self.address, "the time ran out")
 
     def _await(self, wait: Callable[[float], bool], deadline: float, movable: bool) -> None:
         deadline -= 0.02  # The error is due within the timeout, not just after it.
         while not wait(max(0, min(deadline - monotonic(), 0.1))):
             now = monotonic()
             if now >= deadline:
-                raise NodeLost.at(self.address, "the time ran out")
+                raise self._timed_out()
             if movable and self.is_silent() and self._has_alternative():
                 raise NodeLost.at(self.address, "it fell silent")
             if self._pinged_at is None and now - self._heard_at > _PING_WHEN_WAITING:
@@ -201,14 +244,15 @@ class Session:
                 batch = _PING
             if batch is None:
                 return
-            while batch and len(batch) < _BATCH_BYTES and not self._outbox.empty():
+            gathered = bytearray(batch)
+            while gathered and len(gathered) < _BATCH_BYTES and not self._outbox.empty():
                 more = self._outbox.get()
                 if more is None:
                     return
                 if more == _PING:  # It only gets its answer if it travels alone.
                     yield more
-                batch += more
-            yield batch
+                gathered += more
+            yield bytes(gathered)
 
     def _read(self) -> None:
         try:
@@ -230,6 +274,7 @@ class Session:
         self._cluster_now = max(self._cluster_now, replies.now)
         self.draining |= replies.draining
         self._cut_off = replies.cut_off
+        self._cluster.learn(replies.nodes)
         if not self.greeted:
             self.greeted = True
             self._settled.set()
@@ -243,7 +288,16 @@ class Session:
             waiter.ready.release()
 
 
+def _batch_of(request: Request) -> bytes:
+    batch = Requests(requests=(request,)).SerializeToString()
+    if len(batch) > _REQUEST_BYTES_MAX:
+        raise InvalidArgument("a request holds at most 95 MiB; ask for less")
+    return batch
+
+
 def _open_channel(address: str, config: Config) -> Any:
+    global _grpc_process
+    _grpc_process = os.getpid()
     target = f"dns:///{address}"
     if not config.ca:
         return grpc.insecure_channel(target, _CHANNEL_OPTIONS)

@@ -3,20 +3,34 @@
 import secrets
 import threading
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import Future
 from types import TracebackType
-from typing import Literal
+from typing import Any, Literal
 
 from branchgraph import _values
 from branchgraph._conversation import Conversation
 from branchgraph._errors import InvalidArgument
+from branchgraph._pipeline import Started
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
-from branchgraph.v1.transactions_pb2 import Edit, Get, Reply, Request, SetContent, SetProps
+from branchgraph.v1.frames_pb2 import Frame
+from branchgraph.v1.transactions_pb2 import (
+    Edit,
+    Found,
+    Get,
+    IdPage,
+    Reply,
+    Request,
+    SetContent,
+    SetProps,
+)
 
 _EDITS_MAX = 100_000
 _BYTES_MAX = 64 << 20
 _FRAMING_BYTES = 32  # What the wire adds to an edit does not count against the user.
-_IDS_PER_REQUEST = 5_000
+_IDS_PER_REQUEST = 1024  # A node answers no more at once.
+_IDS_PER_FRAME = 16_384
+_BULK_ROWS = 1000
 
 
 class Transaction:
@@ -37,6 +51,7 @@ class Transaction:
         self._edit_bytes = 0
         self._state: Literal["open", "committing", "rolled back"] = "open"
         self._stamp: int | None = None
+        self._outcome: Future[int] | None = None
 
     def __enter__(self) -> "Transaction":
         return self
@@ -75,23 +90,67 @@ class Transaction:
             self._ask(Request(get=Get()))
         return self._conversation
 
-    def get(self, id: str, content: bool = False) -> Entity | None:
+    def get(self, id: str, content: bool = False, links: bool = False) -> Entity | None:
         """The entity, or None if there is none."""
-        return self.get_many([text("an id", id)], content)[0]
+        return self.get_many([text("an id", id)], content, links)[0]
 
-    def get_many(self, ids: Iterable[str], content: bool = False) -> list[Entity | None]:
-        """The entities in the order asked."""
+    def get_many(
+        self, ids: Iterable[str], content: bool = False, links: bool = False
+    ) -> list[Entity | None]:
+        """The entities in the order asked; with `links`, each with all its outgoing links."""
         wanted = _values.texts("the ids", ids)
         entities: list[Entity | None] = []
         seen = self._edit_count
         while len(entities) < len(wanted):
             batch = wanted[len(entities) : len(entities) + _IDS_PER_REQUEST]
-            reply = self._ask(Request(get=Get(ids=batch, content=bool(content)), edits_seen=seen))
-            entities += (
-                _values.decode_entity(found.entity, content) if found.HasField("entity") else None
-                for found in reply.entities.found
-            )
+            get = Get(ids=batch, content=bool(content), links=bool(links))
+            for found in self._ask(Request(get=get, edits_seen=seen)).entities.found:
+                if found.HasField("entity"):
+                    outgoing = self._all_links(found, seen) if links else None
+                    entities.append(_values.decode_entity(found.entity, content, outgoing))
+                else:
+                    entities.append(None)
         return entities
+
+    def _all_links(self, found: Found, edits_seen: int) -> list[Link]:
+        links = list(map(_values.decode_link, found.links.links))
+        if found.links.cursor:
+            rest = _listing(found.entity.id, None, edits_seen, incoming=False)
+            rest.links.cursor = found.links.cursor
+            links += self._links(rest)
+        return links
+
+    def entities_frame(
+        self,
+        type: str | None = None,
+        props: Iterable[str] | None = None,
+        ids: Iterable[str] | None = None,
+    ) -> Any:
+        """A pandas DataFrame indexed by id, with a column for each prop, or each one given.
+
+        It has the entities of a type or of all types, in no useful order. With `ids` it has only
+        those, in the order asked, and no row for one that does not exist.
+        """
+        from branchgraph import _frames
+
+        names = None if props is None else _values.texts("the props", props)
+        request = _frame_request(type, names, self._edit_count, links=False)
+        if ids is None:
+            return _frames.entities(list(self._frames(request)), names)
+        wanted = _values.texts("the ids", ids)
+        return _frames.entities(list(self._frames_of(wanted, request)), names)
+
+    def links_frame(self, type: str | None = None, props: Iterable[str] | None = None) -> Any:
+        """A pandas DataFrame of the links of a type or of all types, in no useful order.
+
+        Its columns are source, type, target and key, and then the props, or those given. A prop
+        that has one of those four names gets "props." in front.
+        """
+        from branchgraph import _frames
+
+        names = None if props is None else _values.texts("the props", props)
+        request = _frame_request(type, names, self._edit_count, links=True)
+        return _frames.links(list(self._frames(request)), names)
 
     def links_from(self, id: str, type: str | None = None) -> Iterator[Link]:
         """Outgoing links, fetched page by page as the iterator advances."""
@@ -110,23 +169,46 @@ class Transaction:
         limit: int | None = None,
     ) -> list[str]:
         """The ids reached, breadth first, each once, without the start."""
+        pages = self._walk(start, direction, type, max_depth, limit, links=False)
+        return [id for page in pages for id in page.ids]
+
+    def traverse_links(
+        self,
+        start: str,
+        direction: Literal["out", "in"] = "out",
+        type: str | None = None,
+        max_depth: int | None = None,
+        limit: int | None = None,
+    ) -> list[Link]:
+        """The links that `traverse` follows, also those to an entity that it has reached before."""
+        pages = self._walk(start, direction, type, max_depth, limit, links=True)
+        return [_values.decode_link(link) for page in pages for link in page.links]
+
+    def _walk(
+        self,
+        start: str,
+        direction: str,
+        type: str | None,
+        max_depth: int | None,
+        limit: int | None,
+        links: bool,
+    ) -> Iterator[IdPage]:
         if direction not in ("out", "in"):
             raise _values.refusal("direction", direction, "'out' or 'in'")
         request = Request(edits_seen=self._edit_count)
         walk = request.traverse
-        walk.start, walk.incoming = text("an id", start), direction == "in"
+        walk.start, walk.incoming, walk.links = text("an id", start), direction == "in", links
         if type is not None:
             walk.type = text("a link's type", type)
         if max_depth is not None:
             walk.max_depth = min(_values.whole("max_depth", max_depth, 0), 2**31 - 1)
         if limit is not None:
             walk.limit = _values.whole("limit", limit, 1)
-        reached: list[str] = []
         while True:
             page = self._ask(request).ids
-            reached += page.ids
+            yield page
             if not page.cursor:
-                return reached
+                return
             walk.cursor = page.cursor
 
     def scan(self, type: str | None = None) -> Iterator[Entity]:
@@ -166,6 +248,21 @@ class Transaction:
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""
         self._edit(Edit(set=_props(id, props)))
+
+    def set_frame(self, frame: Any) -> None:
+        """A `set` for each row of a pandas DataFrame that is indexed by id.
+
+        A missing value removes the prop. Each row counts as an edit.
+        """
+        from branchgraph import _frames
+
+        self._set_pieces(list(_frames.pieces(frame)))
+
+    def _set_pieces(self, pieces: list[tuple[Frame, int]]) -> None:
+        rows = sum(len(frame.ids) for frame, _ in pieces)
+        size = sum(size for _, size in pieces) - rows * _FRAMING_BYTES
+        self._buffer([Edit(set_frame=frame) for frame, _ in pieces], rows, size)
+        self._conversation.is_bulk |= rows >= _BULK_ROWS
 
     def add(self, id: str, amounts: Mapping[str, int | float]) -> None:
         """Adds to numeric props; a missing one counts as 0. Adds never conflict with each other."""
@@ -221,9 +318,12 @@ class Transaction:
         """Removes a link. One that is not there is no error."""
         self._edit(Edit(unlink=_link(source, type, target, key)))
 
-    def delete(self, id: str) -> None:
-        """Deletes an entity with its outgoing links. Refused while another entity links to it."""
-        self._edit(Edit(delete=text("an id", id)))
+    def delete(self, id: str, detach: bool = False) -> None:
+        """Deletes an entity with its outgoing links, and with `detach` its incoming ones too.
+
+        Without `detach`, it is refused while another entity links to it.
+        """
+        self._edit(Edit(delete=text("an id", id), detach=bool(detach)))
 
     def keep(self, id: str) -> None:
         """Makes the entity a root of its own: the collector leaves it, and all that it reaches."""
@@ -243,9 +343,34 @@ class Transaction:
             if self._state == "rolled back":
                 raise _over()
             self._state = "committing"
-            if self._stamp is None:
-                self._stamp = self._conversation.commit(self._take_edits())
+            if self._outcome is None:
+                if self._stamp is None:
+                    self._stamp = self._conversation.commit(self._take_edits())
+                return self._stamp
+        return self._outcome.result()
+
+    def commit_async(self) -> "Future[int]":
+        """Begins the commit, and returns a future of what `commit` would return or raise.
+
+        Commits that are under way together take effect in any order. With 1,024 of them, this
+        waits for room. The future's callbacks run on the client's threads, and must not block.
+        """
+        with self._lock:
+            if self._outcome is None:
+                if self._state != "open":
+                    raise _over()
+                self._outcome = self._conversation.pipeline.submit(self._start_commit)
+            return self._outcome
+
+    def _start_commit(self) -> Started:
+        started = self._conversation.start_commit(self._unsent)
+        self._state, self._unsent = "committing", []
+
+        def finish() -> int:
+            self._stamp = started.finish()
             return self._stamp
+
+        return Started(started.succeeds_within, finish)
 
     def rollback(self) -> None:
         """Drops the edits. Does nothing once the transaction is over."""
@@ -256,19 +381,22 @@ class Transaction:
                 self._conversation.leave()
 
     def _edit(self, edit: Edit) -> None:
-        size = max(0, edit.ByteSize() - _FRAMING_BYTES)
+        self._buffer([edit], 1, edit.ByteSize() - _FRAMING_BYTES)
+
+    def _buffer(self, edits: list[Edit], count: int, size: int) -> None:
+        size = max(0, size)
         with self._lock:
             if self._state != "open":
                 raise _over()
             # The node checks every limit; these two bound the buffer.
-            if self._edit_count == _EDITS_MAX or self._edit_bytes + size > _BYTES_MAX:
+            if self._edit_count + count > _EDITS_MAX or self._edit_bytes + size > _BYTES_MAX:
                 raise InvalidArgument(
                     "a transaction holds at most 100,000 edits and 64 MiB;"
                     " split the work into several"
                 )
-            self._edit_count += 1
+            self._edit_count += count
             self._edit_bytes += size
-            self._unsent.append(edit)
+            self._unsent += edits
 
     def _take_edits(self) -> list[Edit]:
         edits, self._unsent = self._unsent, []
@@ -295,6 +423,34 @@ class Transaction:
             if not page.cursor:
                 return
             request.scan.cursor = page.cursor
+
+    def _frames(self, request: Request) -> Iterator[Frame]:
+        while True:
+            page = self._ask(request).frame
+            yield from page.frames
+            if not page.cursor:
+                return
+            request.frame.cursor = page.cursor
+
+    def _frames_of(self, ids: list[str], request: Request) -> Iterator[Frame]:
+        done = 0
+        while done < len(ids):
+            request.frame.ids[:] = ids[done : done + _IDS_PER_FRAME]
+            page = self._ask(request).frame
+            yield from page.frames
+            done += len(request.frame.ids) - page.ids_left
+
+
+def _frame_request(
+    type: str | None, props: list[str] | None, edits_seen: int, links: bool
+) -> Request:
+    request = Request(edits_seen=edits_seen)
+    request.frame.SetInParent()
+    request.frame.links, request.frame.only_props = links, props is not None
+    request.frame.props.extend(props or ())
+    if type is not None:
+        request.frame.type = text("a type", type)
+    return request
 
 
 def _over() -> InvalidArgument:

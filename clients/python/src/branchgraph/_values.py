@@ -24,7 +24,7 @@ _CONTENT_BYTES_MAX = 16 << 20
 
 @dataclass(frozen=True, slots=True)
 class Entity:
-    """An entity as it was read. `content` is None unless it was asked for.
+    """An entity as it was read. `content` and `links` are None unless they were asked for.
 
     `kept` says whether it is a root of its own: see `Transaction.keep`.
     """
@@ -34,6 +34,7 @@ class Entity:
     props: dict[str, Any]
     content: bytes | None = None
     kept: bool = False
+    links: "list[Link] | None" = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,9 +51,12 @@ class Link:
         return hash((self.source, self.type, self.target, self.key))
 
 
-def decode_entity(entity: graph_pb2.Entity, content: bool) -> Entity:
+def decode_entity(
+    entity: graph_pb2.Entity, content: bool, links: list[Link] | None = None
+) -> Entity:
     props = decode_props(entity.props)
-    return Entity(entity.id, entity.type, props, entity.content if content else None, entity.kept)
+    data = entity.content if content else None
+    return Entity(entity.id, entity.type, props, data, entity.kept, links)
 
 
 def decode_link(link: graph_pb2.Link) -> Link:
@@ -60,13 +64,13 @@ def decode_link(link: graph_pb2.Link) -> Link:
 
 
 def decode_props(props: Iterable[graph_pb2.Prop]) -> dict[str, Any]:
-    return {prop.name: _decode(prop.value) for prop in props}
+    return {prop.name: decode_value(prop.value) for prop in props}
 
 
-def _decode(value: graph_pb2.Value) -> Any:
+def decode_value(value: graph_pb2.Value) -> Any:
     kind = value.WhichOneof("kind")
     if kind == "list":
-        return [_decode(item) for item in value.list.values]
+        return [decode_value(item) for item in value.list.values]
     return getattr(value, kind) if kind else None
 
 

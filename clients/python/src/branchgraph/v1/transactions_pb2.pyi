@@ -1,3 +1,4 @@
+from branchgraph.v1 import frames_pb2 as _frames_pb2
 from branchgraph.v1 import graph_pb2 as _graph_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
@@ -73,10 +74,11 @@ class Condition(_message.Message):
     def __init__(self, id: _Optional[str] = ..., prop: _Optional[str] = ..., at_least: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., at_most: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., equal_to: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ...) -> None: ...
 
 class Edit(_message.Message):
-    __slots__ = ["add", "create", "delete", "keep", "link", "put", "release", "require", "set", "set_content", "unlink"]
+    __slots__ = ["add", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "unlink"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
+    DETACH_FIELD_NUMBER: _ClassVar[int]
     KEEP_FIELD_NUMBER: _ClassVar[int]
     LINK_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
@@ -84,10 +86,12 @@ class Edit(_message.Message):
     REQUIRE_FIELD_NUMBER: _ClassVar[int]
     SET_CONTENT_FIELD_NUMBER: _ClassVar[int]
     SET_FIELD_NUMBER: _ClassVar[int]
+    SET_FRAME_FIELD_NUMBER: _ClassVar[int]
     UNLINK_FIELD_NUMBER: _ClassVar[int]
     add: SetProps
     create: _graph_pb2.Entity
     delete: str
+    detach: bool
     keep: str
     link: _graph_pb2.Link
     put: _graph_pb2.Entity
@@ -95,8 +99,9 @@ class Edit(_message.Message):
     require: Condition
     set: SetProps
     set_content: SetContent
+    set_frame: _frames_pb2.Frame
     unlink: _graph_pb2.Link
-    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ...) -> None: ...
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., detach: bool = ...) -> None: ...
 
 class Entities(_message.Message):
     __slots__ = ["cursor", "found", "props_cursor"]
@@ -133,12 +138,14 @@ class Get(_message.Message):
     def __init__(self, ids: _Optional[_Iterable[str]] = ..., content: bool = ..., links: bool = ..., held: _Optional[_Iterable[_Union[LinksVersion, _Mapping]]] = ..., props_cursor: _Optional[bytes] = ...) -> None: ...
 
 class IdPage(_message.Message):
-    __slots__ = ["cursor", "ids"]
+    __slots__ = ["cursor", "ids", "links"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
     cursor: int
     ids: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, ids: _Optional[_Iterable[str]] = ..., cursor: _Optional[int] = ...) -> None: ...
+    links: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Link]
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., cursor: _Optional[int] = ..., links: _Optional[_Iterable[_Union[_graph_pb2.Link, _Mapping]]] = ...) -> None: ...
 
 class LinkChanges(_message.Message):
     __slots__ = ["removed", "set"]
@@ -181,23 +188,26 @@ class ListLinks(_message.Message):
     def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ["cut_off", "draining", "now", "replies"]
+    __slots__ = ["cut_off", "draining", "nodes", "now", "replies"]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     cut_off: bool
     draining: bool
+    nodes: _containers.RepeatedScalarFieldContainer[str]
     now: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "id", "ids", "links", "links_version", "problem", "snapshot", "snapshot_age_millis", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "snapshot", "snapshot_age_millis", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
+    FRAME_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
@@ -210,6 +220,7 @@ class Reply(_message.Message):
     better_node: str
     committed: Committed
     entities: Entities
+    frame: _frames_pb2.FramePage
     id: int
     ids: IdPage
     links: LinkPage
@@ -218,14 +229,15 @@ class Reply(_message.Message):
     snapshot: int
     snapshot_age_millis: int
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["begin", "commit", "edits", "edits_seen", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]
+    __slots__ = ["begin", "commit", "edits", "edits_seen", "frame", "get", "id", "last", "links", "resolve", "rollback", "scan", "timeout_millis", "transaction", "traverse"]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     EDITS_FIELD_NUMBER: _ClassVar[int]
     EDITS_SEEN_FIELD_NUMBER: _ClassVar[int]
+    FRAME_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
@@ -240,6 +252,7 @@ class Request(_message.Message):
     commit: Commit
     edits: _containers.RepeatedCompositeFieldContainer[Edit]
     edits_seen: int
+    frame: _frames_pb2.ReadFrame
     get: Get
     id: int
     last: bool
@@ -250,7 +263,7 @@ class Request(_message.Message):
     timeout_millis: int
     transaction: int
     traverse: Traverse
-    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ...) -> None: ...
 
 class Requests(_message.Message):
     __slots__ = ["requests"]
@@ -306,10 +319,11 @@ class Stretch(_message.Message):
     def __init__(self, node: _Optional[str] = ..., **kwargs) -> None: ...
 
 class Traverse(_message.Message):
-    __slots__ = ["cursor", "incoming", "limit", "max_depth", "other_starts", "start", "type"]
+    __slots__ = ["cursor", "incoming", "limit", "links", "max_depth", "other_starts", "start", "type"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     INCOMING_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
     MAX_DEPTH_FIELD_NUMBER: _ClassVar[int]
     OTHER_STARTS_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
@@ -317,8 +331,9 @@ class Traverse(_message.Message):
     cursor: int
     incoming: bool
     limit: int
+    links: bool
     max_depth: int
     other_starts: _containers.RepeatedScalarFieldContainer[str]
     start: str
     type: str
-    def __init__(self, start: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., max_depth: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[int] = ..., other_starts: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, start: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., max_depth: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[int] = ..., other_starts: _Optional[_Iterable[str]] = ..., links: bool = ...) -> None: ...

@@ -18,6 +18,7 @@ public final class Anchors {
       case KEEP -> edit.getKeep();
       case RELEASE -> edit.getRelease();
       case REQUIRE -> edit.getRequire().getId();
+      case SET_FRAME -> edit.getSetFrame().getIdsList().stream().findFirst().orElse("");
       case KIND_NOT_SET -> "";
     };
   }

@@ -99,6 +99,13 @@ class JavaClientTest {
   }
 
   @Test
+  void detachingTakesTheIncomingLinks() {
+    write(branch, tx -> tx.delete("b", true));
+    assertThat(branch.read("b", false)).isEmpty();
+    assertThat(branch.read("a", false).orElseThrow().links()).isEmpty();
+  }
+
+  @Test
   void longListingsArePaged() {
     List<String> ids = IntStream.range(0, 12_000).mapToObj(i -> "g" + i).sorted().toList();
     write(

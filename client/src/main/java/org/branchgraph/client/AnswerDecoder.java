@@ -87,6 +87,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 2 << 3 | NUMBER -> answers.now = in.readInt64();
         case 3 << 3 | NUMBER -> answers.draining = in.readBool();
         case 4 << 3 | NUMBER -> answers.cutOff = in.readBool();
+        case 5 << 3 | SIZED -> answers.nodes = with(answers.nodes, in.readString());
         default -> in.skipField(tag);
       }
     }

@@ -6,6 +6,7 @@ import java.util.List;
 /** The API's {@code Replies}: one message from a node. */
 final class Answers {
   final List<Answer> all = new ArrayList<>();
+  List<String> nodes = List.of();
   long now;
   boolean draining;
   boolean cutOff;

@@ -263,7 +263,11 @@ final class Conversation {
                 } else if (cause.code() == ErrorCode.INTERNAL) {
                   fail(cause);
                 } else {
-                  var lost = new NodeLostException(node.address(), "nothing was committed");
+                  var lost =
+                      NodeLostException.uncommitted(
+                          cause instanceof NodeLostException
+                              ? cause
+                              : NodeLostException.slow(node.address()));
                   retryOrFail(lost, attempts.failed(node));
                 }
               });

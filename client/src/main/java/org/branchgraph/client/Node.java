@@ -117,6 +117,13 @@ final class Node {
     return watchers.get() > 1 || (current != null && current.isBusy());
   }
 
+  /** This node has named another as being in service. */
+  void heardOf(String other) {
+    if (!config.pinned()) {
+      nodes.named(other);
+    }
+  }
+
   /** Whether it answers at all, healthy or not. */
   boolean isResponsive() {
     Session current = session;
@@ -197,7 +204,7 @@ final class Node {
         return reply.get(Math.min(WATCH_GAP, deadline - System.nanoTime()), NANOSECONDS);
       } catch (TimeoutException e) {
         if (deadline - System.nanoTime() <= 0) {
-          throw new NodeLostException(address, "the time ran out");
+          throw watch.timedOut();
         }
         if (movable && watch.isSilent() && hasAlternative()) {
           throw new NodeLostException(address, "it fell silent");

@@ -8,4 +8,21 @@ final class NodeLostException extends UnavailableException {
     super(
         "no answer from " + node + " (" + cause + "); try again, and check that the cluster is up");
   }
+
+  private NodeLostException(String message) {
+    super(message);
+  }
+
+  /** The node is up, and the time ran out all the same. */
+  static NodeLostException slow(String node) {
+    return new NodeLostException(
+        "timed out: "
+            + node
+            + " is up, but is overloaded or waits for other nodes; try again later, or allow a longer timeout");
+  }
+
+  /** The failure that cost a commit its answer, once the commit is known to have had no effect. */
+  static NodeLostException uncommitted(BranchgraphException cause) {
+    return new NodeLostException("nothing was committed; " + cause.getMessage());
+  }
 }

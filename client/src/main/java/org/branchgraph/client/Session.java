@@ -19,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.api.TransactionsGrpc;
@@ -235,6 +236,7 @@ final class Session extends ClientCall.Listener<Answers> {
     clusterNow = Math.max(clusterNow, answers.now);
     draining |= answers.draining;
     cutOff = answers.cutOff;
+    answers.nodes.forEach(node::heardOf);
     if (!greeted) {
       greeted = true;
       greeting.complete(true);
@@ -273,8 +275,15 @@ final class Session extends ClientCall.Listener<Answers> {
       boolean move = isSilent() && node.hasAlternative();
       abandon(
           call -> call.deadline - now < TICK || (move && call.movable),
-          move ? "it fell silent" : "the time ran out");
+          () -> move ? new NodeLostException(node.address(), "it fell silent") : timedOut());
     }
+  }
+
+  /** A node that answers its pings is up, so the error must not send the user looking for it. */
+  NodeLostException timedOut() {
+    return greeted && !isSilent()
+        ? NodeLostException.slow(node.address())
+        : new NodeLostException(node.address(), "the time ran out");
   }
 
   private boolean isPingDue(long now) {
@@ -283,7 +292,7 @@ final class Session extends ClientCall.Listener<Answers> {
         || now - wroteAt > PING_WHEN_IDLE;
   }
 
-  private void abandon(Predicate<Call> overdue, String cause) {
+  private void abandon(Predicate<Call> overdue, Supplier<NodeLostException> cause) {
     List<Call> abandoned = new ArrayList<>();
     // A rollback stays: it frees what the node holds, however late it arrives.
     Predicate<Call> take =
@@ -293,7 +302,7 @@ final class Session extends ClientCall.Listener<Answers> {
     outbox.removeIf(take);
     calls.addAndGet(-abandoned.size());
     if (!abandoned.isEmpty()) {
-      var lost = new NodeLostException(node.address(), cause);
+      NodeLostException lost = cause.get();
       abandoned.forEach(call -> call.failed(lost));
     }
   }

@@ -210,7 +210,12 @@ public final class Transaction implements AutoCloseable {
 
   /** Deletes an entity with its outgoing links. Refused while another entity links to it. */
   public void delete(String id) {
-    edit(Edit.newBuilder().setDelete(Edits.id(id)).build());
+    delete(id, false);
+  }
+
+  /** Deletes an entity with its outgoing links and, if it is to detach it, its incoming ones. */
+  public void delete(String id, boolean detach) {
+    edit(Edit.newBuilder().setDelete(Edits.id(id)).setDetach(detach).build());
   }
 
   /** Makes the entity a root of its own: the collector leaves it, and all that it reaches. */

@@ -251,6 +251,17 @@ class FailoverTest {
   }
 
   @Test
+  void aClientOutlivesTheNodesOfItsConfig() {
+    db.close();
+    first.peers = List.of(second.address());
+    connect(Config.of(List.of(first.address()), "t"));
+    write();
+    first.close();
+    second.script = request -> request.hasResolve() ? committed(0) : committed(7);
+    assertThat(write()).isEqualTo(7);
+  }
+
+  @Test
   void theLaneThatANodeNamesGetsOneSessionOfItsOwn() {
     first.script = request -> committed(1).setBetterLane(3);
     for (int i = 0; i < 5; i++) {

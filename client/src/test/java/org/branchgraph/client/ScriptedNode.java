@@ -37,6 +37,7 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   volatile Function<Request, Reply.Builder> script = request -> committed(1);
   final List<String> lanesAskedFor = new CopyOnWriteArrayList<>();
   volatile boolean draining;
+  volatile List<String> peers = List.of();
   private volatile boolean frozen;
   private final Server server;
 
@@ -97,7 +98,7 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   }
 
   private void answer(Requests requests, StreamObserver<Replies> client) {
-    var replies = Replies.newBuilder().setNow(42).setDraining(draining);
+    var replies = Replies.newBuilder().setNow(42).setDraining(draining).addAllNodes(peers);
     for (Request request : requests.getRequestsList()) {
       received.add(request);
       if (request.hasRollback()) {

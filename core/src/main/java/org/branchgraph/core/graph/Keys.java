@@ -78,6 +78,11 @@ public final class Keys {
     return part(linkKey) == Part.OUT ? in(link) : out(link);
   }
 
+  /** For an incoming link, its key at the source, which owns it; for other records, their own. */
+  public static ByteString atSource(ByteString key) {
+    return part(key) == Part.IN ? mirrorOf(key) : key;
+  }
+
   /** The records that a delete of the key's entity removes along with this one, itself included. */
   public static List<ByteString> goingWith(ByteString key) {
     Part part = part(key);

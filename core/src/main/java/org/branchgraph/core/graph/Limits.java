@@ -92,6 +92,7 @@ public final class Limits {
       case KEEP -> checkId(edit.getKeep());
       case RELEASE -> checkId(edit.getRelease());
       case REQUIRE -> checkCondition(edit.getRequire());
+      case SET_FRAME -> throw INVALID_ARGUMENT.because("a frame has no rows");
       case KIND_NOT_SET -> throw INVALID_ARGUMENT.because("an edit is empty or of unknown kind");
     }
   }

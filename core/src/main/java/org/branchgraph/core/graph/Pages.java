@@ -3,6 +3,7 @@ package org.branchgraph.core.graph;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -38,6 +39,25 @@ public final class Pages {
       versions.add(record.version());
     }
     return versions;
+  }
+
+  /** The records of each entity as a page of their own, which shares this one's bytes. */
+  public static List<Page> byEntity(Page page) {
+    List<Page> entities = new ArrayList<>();
+    for (PageCursor record = PageCursor.of(page); record.valid(); ) {
+      byte[] array = record.array;
+      int from = record.at;
+      int id = record.idOffset();
+      int idEnd = record.partOffset();
+      int count = 0;
+      do {
+        record.next();
+        count++;
+      } while (record.valid()
+          && Arrays.equals(array, id, idEnd, array, record.idOffset(), record.partOffset()));
+      entities.add(of(array, from, record.at, count, ByteString.EMPTY));
+    }
+    return entities;
   }
 
   /** The stamp of the newest record, or 0. */

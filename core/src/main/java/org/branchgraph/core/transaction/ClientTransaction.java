@@ -3,6 +3,7 @@ package org.branchgraph.core.transaction;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.primitives.Ints;
+import java.util.List;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
@@ -11,6 +12,7 @@ import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.graph.FrameEdits;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.Attempt;
@@ -102,12 +104,13 @@ final class ClientTransaction {
     }
     caller.requireWriterOf(gateway.views().branch(BranchRef.of(open.branch()), open.deadline()));
     long added = 0;
-    for (Edit edit : request.getEditsList()) {
+    List<Edit> expanded = FrameEdits.expand(request.getEditsList());
+    for (Edit edit : expanded) {
       Limits.check(edit);
       added += edit.getSerializedSize();
       open.edit(edit);
     }
-    edits += request.getEditsCount();
+    edits += expanded.size();
     Limits.checkTransaction(edits, bytes + added);
     gateway.admission.buffer(bytes, added);
     bytes += added;
@@ -127,6 +130,10 @@ final class ClientTransaction {
       case TRAVERSE -> {
         reply.setIds(traversals.next(reader(open), request.getTraverse(), open.deadline()));
         complete = reply.getIds().getCursor() == 0;
+      }
+      case FRAME -> {
+        reply.setFrame(reader(open).frame(request.getFrame()));
+        complete = FrameReader.isLast(reply.getFrame());
       }
       case COMMIT -> {
         reply.setCommitted(

@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.FramePage;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.ReadFrame;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.graph.Header;
@@ -165,7 +167,11 @@ final class GraphReader {
       return List.of();
     }
     RecordSource source = entitySource(limitFor(spans), content);
-    List<Page> pages = rescued(source.readLeading(spans, Part.OUT), source, spans);
+    return fitting(rescued(source.readLeading(spans, Part.OUT), source, spans));
+  }
+
+  /** As many of the first pages as fit in a reply, and one at least. */
+  static List<Page> fitting(List<Page> pages) {
     int fitting = 0;
     for (long bytes = 0; fitting < pages.size() && bytes < REPLY_BYTES; fitting++) {
       bytes += pages.get(fitting).getRecords().size();
@@ -290,6 +296,10 @@ final class GraphReader {
     return source.readAll(keys.stream().map(Spans::of).toList(), Part.PARDON);
   }
 
+  FramePage frame(ReadFrame query) {
+    return new FrameReader(transaction, rescues, query).read();
+  }
+
   Answer scan(Scan scan) {
     Span span = from(scan.getCursor(), Spans.all());
     Page page = transaction.read(List.of(span), PAGE_RECORDS, false).getFirst();
@@ -310,7 +320,7 @@ final class GraphReader {
   }
 
   /** Leaps over the rest of an entity, which may be a hub. */
-  private static ByteString nextHeader(ByteString resume) {
+  static ByteString nextHeader(ByteString resume) {
     return Keys.isRecord(resume) && Keys.part(resume) != Part.HEADER
         ? Spans.pastEntity(resume)
         : resume;
@@ -320,7 +330,7 @@ final class GraphReader {
     return Protos.parse(Header.parser(), header.getValue()).getType();
   }
 
-  private static Span from(ByteString cursor, Span all) {
+  static Span from(ByteString cursor, Span all) {
     if (cursor.isEmpty()) {
       return all;
     } else if (cursor.size() < Keys.HASH_BYTES

@@ -28,6 +28,7 @@ final class LargeDelete {
   private final Gateway gateway;
   private final Branch branch;
   private final Set<String> ids;
+  private final Set<String> detached;
 
   /** What the transaction writes again after the delete. */
   private final Set<ByteString> spared;
@@ -40,6 +41,7 @@ final class LargeDelete {
     this.gateway = gateway;
     this.branch = branch;
     ids = plan.cleared();
+    detached = plan.detached();
     spared = plan.writtenAgain();
     opened = gateway.lane().spawn(() -> new StagedCommit(gateway, branch.getId(), false));
     staged = gateway.lane().start(() -> stage(opened.await()));
@@ -51,7 +53,9 @@ final class LargeDelete {
     if (failure != null && failure.kind() != CONFLICT) {
       throw failure;
     }
-    return failure == null && ids.containsAll(plan.cleared());
+    return failure == null
+        && ids.containsAll(plan.cleared())
+        && detached.containsAll(plan.detached());
   }
 
   Promise<Done> staged() {
@@ -77,7 +81,10 @@ final class LargeDelete {
     ids.forEach(commit::guard);
     commit.flush();
     View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
-    List<Span> spans = ids.stream().map(id -> Spans.entity(id, Part.HEADER, Part.OUT)).toList();
+    List<Span> spans =
+        ids.stream()
+            .map(id -> Spans.entity(id, Part.HEADER, detached.contains(id) ? Part.IN : Part.OUT))
+            .toList();
     SpanReader reader = new SpanReader(spans, some -> read(view, some));
     while (reader.hasNext()) {
       reader.next(
@@ -95,7 +102,7 @@ final class LargeDelete {
   }
 
   private void remove(ByteString key, StagedCommit commit) {
-    for (ByteString each : Keys.goingWith(key)) {
+    for (ByteString each : Keys.goingWith(Keys.atSource(key))) {
       if (!spared.contains(each)) {
         commit.write(Records.tombstone(each));
       }

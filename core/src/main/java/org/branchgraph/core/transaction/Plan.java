@@ -86,6 +86,9 @@ final class Plan {
   /** Each with the number of steps that came before its delete. */
   private final Map<String, Integer> cleared = new LinkedHashMap<>();
 
+  /** Likewise, those of the cleared whose incoming links go too. */
+  private final Map<String, Integer> detached = new HashMap<>();
+
   private long deleteBytes;
   private @Nullable PropOperations operations;
 
@@ -149,6 +152,11 @@ final class Plan {
     return cleared.keySet();
   }
 
+  /** Of those entities, the ones whose stored incoming links must go too. */
+  Set<String> detached() {
+    return detached.keySet();
+  }
+
   /** Of those records, the ones that are written again after the delete. */
   Set<ByteString> writtenAgain() {
     return writes.values().stream()
@@ -161,7 +169,11 @@ final class Plan {
   private boolean isCleared(ByteString key, int steps) {
     Part part = Keys.part(key);
     String owner = part == Part.IN ? Keys.link(key).getSource() : Keys.entity(key);
-    return part.isData() && cleared.getOrDefault(owner, Integer.MAX_VALUE) < steps;
+    boolean unlinked =
+        !detached.isEmpty()
+            && (part == Part.IN || part == Part.OUT)
+            && detached.getOrDefault(Keys.link(key).getTarget(), Integer.MAX_VALUE) < steps;
+    return unlinked || (part.isData() && cleared.getOrDefault(owner, Integer.MAX_VALUE) < steps);
   }
 
   private Page withoutCleared(Page page, int steps) {
@@ -259,7 +271,17 @@ final class Plan {
               ? null
               : Spans.entity(edit.getAdd().getId(), Part.HEADER, Part.CONTENT);
       case PUT -> Spans.entity(edit.getPut().getId(), Part.HEADER, Part.CONDEMNED);
-      case CREATE, SET, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE, REQUIRE, KIND_NOT_SET -> null;
+      case CREATE,
+          SET,
+          SET_CONTENT,
+          LINK,
+          UNLINK,
+          KEEP,
+          RELEASE,
+          REQUIRE,
+          SET_FRAME,
+          KIND_NOT_SET ->
+          null;
     };
   }
 
@@ -273,7 +295,7 @@ final class Plan {
       }
       case LINK -> link(edit.getLink(), Records.linkValue(edit.getLink()));
       case UNLINK -> link(edit.getUnlink(), null);
-      case DELETE -> delete(edit.getDelete(), found);
+      case DELETE -> delete(edit.getDelete(), edit.getDetach(), found);
       case ADD -> add(edit.getAdd(), found);
       case PUT -> put(edit.getPut(), found);
       case KEEP -> keep(edit.getKeep(), true);
@@ -283,7 +305,7 @@ final class Plan {
           operations.require(edit.getRequire());
         }
       }
-      case KIND_NOT_SET -> throw new IllegalArgumentException("an empty edit");
+      case SET_FRAME, KIND_NOT_SET -> throw new IllegalArgumentException("not a single edit");
     }
   }
 
@@ -320,37 +342,47 @@ final class Plan {
   }
 
   /** Every record gets a tombstone, so the id can be used again with nothing left over. */
-  private void delete(String id, Page found) {
+  private void delete(String id, boolean detach, Page found) {
     see(id, Messages.exists(found));
     require(id, true);
     Span rest = Spans.entity(id, Part.HEADER, Part.IN);
     for (Page page = found; deleteBytes > 0 && !cleared.containsKey(id); page = read(rest)) {
-      Pages.versions(page).forEach(version -> deleteRecord(id, version.getKey()));
+      deleteRecords(id, detach, page);
       rest = Spans.after(rest, page);
       if (rest == null || !binding || deleteBytes <= 0) {
         break;
       }
     }
     if (rest != null) {
-      clear(id);
+      clear(id, detach);
     }
     existsNow.put(id, false);
   }
 
-  private void clear(String id) {
+  private void clear(String id, boolean detach) {
     cleared.putIfAbsent(id, stepsDone);
     write(Records.tombstone(Keys.header(id)));
-    Span owned = Spans.entity(id, Part.HEADER, Part.OUT);
-    Pages.versions(over(owned, Pages.EMPTY)).forEach(version -> deleteRecord(id, version.getKey()));
+    Span written = Spans.entity(id, Part.HEADER, detach ? Part.IN : Part.OUT);
+    deleteRecords(id, detach, over(written, Pages.EMPTY));
+    if (detach) {
+      detached.putIfAbsent(id, stepsDone);
+      return;
+    }
     for (Span rest = Spans.links(id, true, null); binding && rest != null; ) {
       Page page = read(rest);
-      Pages.versions(page).forEach(version -> deleteRecord(id, version.getKey()));
+      deleteRecords(id, false, page);
       rest = Spans.after(rest, page);
     }
   }
 
   private Page read(Span span) {
     return over(span, source.read(List.of(span)).getFirst());
+  }
+
+  private void deleteRecords(String id, boolean detach, Page page) {
+    for (Version record : Pages.versions(page)) {
+      deleteRecord(id, detach ? Keys.atSource(record.getKey()) : record.getKey());
+    }
   }
 
   private void deleteRecord(String id, ByteString key) {

@@ -7,8 +7,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
@@ -21,7 +23,9 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
@@ -36,6 +40,8 @@ public final class Session {
   private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(60);
   private static final long TRANSACTION_NANOS_MAX = TimeUnit.HOURS.toNanos(24);
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
+  private static final long NODES_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int NODES_NAMED = 8;
   private static final int BUSY_REQUESTS = 48;
   private static final int BATCH_BYTES = 1 << 20;
 
@@ -49,6 +55,7 @@ public final class Session {
   private int inFlight;
   private boolean flushDue;
   private long heardNanos;
+  private long nodesDueNanos;
   private boolean closed;
 
   Session(Gateway gateway, Caller caller, Consumer<Replies> client) {
@@ -57,6 +64,7 @@ public final class Session {
     this.client = client;
     lane = gateway.lane();
     heardNanos = lane.nanos();
+    nodesDueNanos = heardNanos;
   }
 
   public void receive(Requests requests) {
@@ -243,7 +251,23 @@ public final class Session {
     }
   }
 
+  /** Those that follow this node by address, so that the clients of a large cluster spread out. */
+  private List<String> someNodes() {
+    SortedMap<String, NodeRow> nodes = gateway.catalog().view().rows(Table.NODES, "");
+    String self = gateway.rpc().self();
+    return Stream.concat(
+            nodes.tailMap(self).values().stream(), nodes.headMap(self).values().stream())
+        .filter(node -> !node.getRetiring() && !node.getAbsent())
+        .map(NodeRow::getClientAddress)
+        .limit(NODES_NAMED)
+        .toList();
+  }
+
   private void flush() {
+    if (lane.nanos() - nodesDueNanos >= 0 || gateway.isDraining()) {
+      nodesDueNanos = lane.nanos() + NODES_GAP_NANOS;
+      outgoing.addAllNodes(someNodes());
+    }
     outgoing.setCutOff(!gateway.catalog().isInReach());
     Replies batch =
         outgoing.setNow(gateway.clock().now()).setDraining(gateway.isDraining()).build();

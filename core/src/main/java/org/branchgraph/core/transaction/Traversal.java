@@ -7,10 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.IdPage;
+import org.branchgraph.api.Link;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
@@ -32,6 +34,9 @@ final class Traversal {
   private final List<String> nextLevel = new ArrayList<>();
   private long depth;
   private long heldBytes;
+
+  /** Of the links in the page under way. */
+  private long linkBytes;
 
   Traversal(GraphReader reader, Traverse query, TraversalMemory memory) {
     Limits.checkId(query.getStart());
@@ -58,12 +63,15 @@ final class Traversal {
   IdPage.Builder next(Deadline deadline) {
     Deadline pause = deadline.within(deadline.millisLeft() / 4);
     IdPage.Builder page = IdPage.newBuilder();
+    linkBytes = 0;
     while (!isDone()) {
       step(page);
       if (level.isEmpty()) {
         descend();
       }
-      if (page.getIdsCount() >= GraphReader.PAGE_RECORDS || pause.passed()) {
+      if (page.getIdsCount() >= GraphReader.PAGE_RECORDS
+          || linkBytes >= RecordSource.LEADING_BYTES
+          || pause.passed()) {
         break;
       }
     }
@@ -87,6 +95,11 @@ final class Traversal {
       for (PageCursor link = PageCursor.of(pages.get(i));
           link.valid() && reached() < limit;
           link.next()) {
+        if (query.getLinks()) {
+          Link followed = Records.link(link.version());
+          found.addLinks(followed);
+          linkBytes += followed.getSerializedSize();
+        }
         String id = link.farEnd().toStringUtf8();
         if (seen.add(id)) {
           found.addIds(id);
