@@ -1,54 +1,78 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
 
 /**
- * When one lane's leaders propose their next log entries. A quiet lane proposes at once. A busy one
- * does so on a beat, which makes entries larger and lets all of a node's shards share their syncs
- * and packets.
+ * When one lane's leaders propose their next log entries: at once, or together on a beat.
  *
- * <p>The beat follows how many commands are under way, not their rate: a few clients that each wait
- * for their answer gain nothing from a longer beat, however fast they go.
+ * <p>An entry costs far more than a command, so a busy lane spends a part of the latency budget on
+ * gathering them. But clients that wait for each commit send less when they have to wait longer. No
+ * count tells the two kinds of load apart, so the lane finds out: every few seconds it does the
+ * opposite for a moment, and keeps the beat unless that costs commands. The moment is the same on
+ * all nodes, since such a client is slowed by every lane that it uses.
  */
 final class Linger {
-  private static final long MILLI = 1_000_000;
-  private static final long WINDOW_NANOS = 100 * MILLI;
+  private static final long BEAT_MILLIS = 4;
+  private static final long SLOT = 100 * Stamps.MILLISECOND;
+  private static final int SLOTS_PER_TRIAL = 24;
 
-  /** From so many commands under way on average, the beat is 1, 2, 4 and 8 ms. */
-  private static final int[] THRESHOLDS = {5, 14, 25, 48};
+  /** With fewer commands in a slot, a beat would gather hardly more than one. */
+  private static final int COMMANDS_MIN = 40;
+
+  /** The share of its commands that the beat may seem to cost, on top of chance. */
+  private static final double LOSS_MAX = 0.1;
 
   private final Lane lane;
-  private long windowBeganNanos;
-  private long waitedNanos;
-  private long beatMillis;
+  private final Clock clock;
+  private long slot;
+  private int commands;
 
-  Linger(Lane lane) {
+  /** Of a slot outside the trials, smoothed. */
+  private double usualCommands;
+
+  private boolean usesBeat;
+
+  Linger(Lane lane, Clock clock) {
     this.lane = lane;
-    windowBeganNanos = lane.nanos();
+    this.clock = clock;
   }
 
-  /** Notes the time that an entry's commands took from their arrival until now, in sum. */
-  void noteApplied(long nanos) {
-    waitedNanos += nanos;
-    long elapsed = lane.nanos() - windowBeganNanos;
-    if (elapsed >= WINDOW_NANOS) {
-      long underWay = waitedNanos / elapsed;
-      beatMillis = 0;
-      for (int i = 0; i < THRESHOLDS.length && underWay >= THRESHOLDS[i]; i++) {
-        // A power of two, so that lanes with different beats still meet.
-        beatMillis = 1L << i;
-      }
-      windowBeganNanos += elapsed;
-      waitedNanos = 0;
-    }
+  void noteCommand() {
+    advance();
+    commands++;
   }
 
-  /** Runs the task on the next beat. */
+  /** Runs the task when the next entries are due. */
   void onBeat(Runnable task) {
-    if (beatMillis == 0) {
-      lane.execute(task);
+    advance();
+    if (usualCommands >= COMMANDS_MIN && usesBeat != isTrial()) {
+      lane.onMultipleOf(BEAT_MILLIS, task);
     } else {
-      lane.onMultipleOf(beatMillis, task);
+      lane.execute(task);
     }
+  }
+
+  private boolean isTrial() {
+    return slot % SLOTS_PER_TRIAL == 0;
+  }
+
+  private void advance() {
+    long now = clock.now() / SLOT;
+    if (now <= slot) {
+      return;
+    }
+    if (now > slot + 1) {
+      usualCommands = 0;
+    } else if (!isTrial()) {
+      usualCommands += (commands - usualCommands) / 4;
+    } else if (usualCommands >= COMMANDS_MIN) {
+      double with = usesBeat ? usualCommands : commands;
+      double without = usesBeat ? commands : usualCommands;
+      usesBeat = without - with <= LOSS_MAX * without + 2 * Math.sqrt(without);
+    }
+    slot = now;
+    commands = 0;
   }
 }

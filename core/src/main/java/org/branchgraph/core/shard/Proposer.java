@@ -33,8 +33,10 @@ final class Proposer {
   private static final int WAITING_COMMANDS_MAX = 20_000;
   private static final int WAITING_BYTES_MAX = 64 << 20;
 
-  /** Its commands are taken to have arrived evenly, around one moment. */
-  private record Proposal(Entry entry, Promise<Done> applied, long arrivedNanos) {}
+  /** An entry this large gains nothing by waiting for more. */
+  private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+  private record Proposal(Entry entry, Promise<Done> applied) {}
 
   private final Lane lane;
   private final Clock wall;
@@ -48,7 +50,7 @@ final class Proposer {
   private Promise<Done> openApplied = new Promise<>();
   private long openBytes;
   private boolean entryWanted;
-  private long wantedNanos;
+
   private boolean flushDue;
   private boolean hurried;
   private int waitingForLocks;
@@ -114,14 +116,19 @@ final class Proposer {
   Promise<Done> append(Command command) {
     open.addCommands(command);
     openBytes += command.getSerializedSize();
-    return nextEntry();
+    linger.noteCommand();
+    Promise<Done> applied = nextEntry();
+    if (openBytes >= FULL_ENTRY_BYTES && !hurried) {
+      hurry();
+    }
+    return applied;
   }
 
   /** Ends once an entry proposed after this call is applied, which proves that this still leads. */
   Promise<Done> nextEntry() {
     if (!entryWanted) {
       entryWanted = true;
-      wantedNanos = lane.nanos();
+
       flushSoon();
     }
     return openApplied;
@@ -133,15 +140,13 @@ final class Proposer {
   }
 
   void oldestApplied() {
-    Proposal oldest = inFlight.remove();
-    linger.noteApplied(oldest.entry().getCommandsCount() * (lane.nanos() - oldest.arrivedNanos()));
-    oldest.applied().complete(Done.DONE);
+    inFlight.remove().applied().complete(Done.DONE);
     flushSoon();
   }
 
   void end() {
     ended = true;
-    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied, 0));
+    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied));
     for (Proposal lost : inFlight) {
       lost.applied().fail(NO_REPLY.because("shard " + issuer + " lost its leader"));
     }
@@ -214,8 +219,7 @@ final class Proposer {
     Entry entry =
         open.setClosed(closed).setCeiling(ceiling).setAhead(Math.max(0, closed - now)).build();
     lastEntryNanos = lane.nanos();
-    inFlight.add(
-        new Proposal(entry, openApplied, wantedNanos + (lastEntryNanos - wantedNanos) / 2));
+    inFlight.add(new Proposal(entry, openApplied));
     open = Entry.newBuilder();
     openApplied = new Promise<>();
     openBytes = 0;

@@ -49,7 +49,7 @@ public final class Replicas {
     this.store = store;
     this.clock = clock;
     this.listener = listener;
-    linger = new Linger(rpc.lane());
+    linger = new Linger(rpc.lane(), clock);
     serve();
     Recovery recovery = new Recovery(rpc.lane(), new Outcomes(router));
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
