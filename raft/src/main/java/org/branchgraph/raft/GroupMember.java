@@ -68,7 +68,14 @@ final class GroupMember implements Outbox {
     this.machine = machine;
     this.host = host;
     this.driver = driver;
-    raft = new Raft(group(), self, entries, this, entries.ledger().committedIn(entries));
+    raft =
+        new Raft(
+            group(),
+            self,
+            entries,
+            this,
+            entries.ledger().committedIn(entries),
+            machine.appliedIndex());
     vouching = new Vouching(self, entries, host, driver);
     applier = new Applier(entries, machine);
     uploads = new SnapshotUploads(driver.lane(), host, machine, this::post);
@@ -272,6 +279,11 @@ final class GroupMember implements Outbox {
     } else {
       send(to, message);
     }
+  }
+
+  @Override
+  public boolean awaitsSync() {
+    return !afterNextSync.isEmpty() || !afterThisSync.isEmpty();
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.raft.consensus.LogPoint;
 import org.branchgraph.raft.consensus.Raft;
 import org.branchgraph.raft.format.Chunk;
 import org.branchgraph.raft.format.Envelope;
@@ -112,15 +113,16 @@ final class SnapshotDownload {
     try {
       Chunk first = fetch(lane.random().nextLong(), 0, FIRST_CHUNK_MILLIS);
       List<KeyRange> ranges = Ranges.decode(first.getRangesList());
-      if (host.transfers().claim(group, lane, ranges)) {
+      if (isNewer(first) && host.transfers().claim(group, lane, ranges)) {
         LOG.info("receiving a snapshot of group {} from {}", group, sender.getNode());
         spool(first);
-        // The state must never go back, or a split could be applied twice.
-        if (!cancelled
-            && first.getAppliedIndex() >= machine.appliedIndex()
-            && raft.beginRestore(first.getPoint(), first.getTerm())) {
+        if (isNewer(first) && beginRestore(first)) {
           load(first, ranges);
         }
+      } else if (!isNewer(first) && beginRestore(first)) {
+        // Only the log is behind, and the sender may need this member to commit any further.
+        resetLog(first.getPoint(), machine.appliedIndex(), List.of());
+        endRestore();
       }
     } catch (Failure failure) {
       LOG.info(
@@ -128,6 +130,24 @@ final class SnapshotDownload {
     }
     host.transfers().release(group);
     host.workers().start(lane, spool::discard).await();
+  }
+
+  /** The state must never go back, or a split could be applied twice. */
+  private boolean isNewer(Chunk first) {
+    return first.getAppliedIndex() >= machine.appliedIndex();
+  }
+
+  private boolean beginRestore(Chunk first) {
+    loading = !cancelled && raft.beginRestore(first.getPoint(), first.getTerm());
+    return loading;
+  }
+
+  private void endRestore() {
+    loading = false;
+    if (!cancelled) {
+      loaded = true;
+      raft.endRestore();
+    }
   }
 
   private void spool(Chunk first) {
@@ -159,28 +179,26 @@ final class SnapshotDownload {
   private void load(Chunk first, List<KeyRange> ranges) {
     List<KeyRange> replaced = new ArrayList<>(Ranges.heldBy(machine));
     replaced.addAll(ranges);
-    loading = true;
     machine.restoring();
-    // A load that is finished after a crash must not land in a store that forgot what came before.
-    host.workers().start(lane, host.store()::flush).await();
-    entries.reset(
-        first.getPoint(),
-        state ->
-            state
-                .setFlushedIndex(first.getAppliedIndex())
-                .addAllReplacing(Ranges.encode(replaced)));
-    Ledger.Receipt receipt = entries.ledger().promise();
-    host.workers().start(lane, () -> host.wal().sync(receipt.position())).await();
-    entries.ledger().synced(receipt);
+    resetLog(first.getPoint(), first.getAppliedIndex(), replaced);
     for (int bytes; (bytes = host.workers().submit(lane, spool::loadNext).await()) >= 0; ) {
       host.transfers().pace(lane, bytes);
     }
-    loading = false;
     if (!cancelled) {
       machine.restored();
-      loaded = true;
-      raft.endRestore();
       LOG.info("installed a snapshot of group {} at entry {}", group, first.getPoint().getIndex());
     }
+    endRestore();
+  }
+
+  private void resetLog(LogPoint point, long appliedIndex, List<KeyRange> replaced) {
+    // A load that is finished after a crash must not land in a store that forgot what came before.
+    host.workers().start(lane, host.store()::flush).await();
+    entries.reset(
+        point,
+        state -> state.setFlushedIndex(appliedIndex).addAllReplacing(Ranges.encode(replaced)));
+    Ledger.Receipt receipt = entries.ledger().promise();
+    host.workers().start(lane, () -> host.wal().sync(receipt.position())).await();
+    entries.ledger().synced(receipt);
   }
 }

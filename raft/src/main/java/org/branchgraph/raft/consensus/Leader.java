@@ -36,6 +36,9 @@ public final class Leader implements Role {
   private long confirmedRound;
   private boolean roundWanted;
 
+  /** For how long the others have committed entries that its own disk lacks. */
+  private int outrunTicks;
+
   Leader(Member self, Log log, Outbox outbox, long commit) {
     this.self = self;
     this.log = log;
@@ -132,11 +135,16 @@ public final class Leader implements Role {
     return commit;
   }
 
-  /** False once it should step down. */
+  /**
+   * False once it should step down. Disks that are all slow are no reason: a successor has them.
+   */
   boolean isFit() {
     boolean heard = -majority(each -> -each.silentTicks) < STEP_DOWN_TICKS;
-    boolean stuck = own.stalledTicks >= STEP_DOWN_TICKS && voters.size() > 1;
-    return heard && !stuck && !isRemoved();
+    boolean outrun = Math.min(outrunTicks, own.stalledTicks) >= STEP_DOWN_TICKS;
+    // Members answer heartbeats without their disks, and may keep a better leader from being
+    // elected.
+    boolean stuck = -majority(each -> -each.stalledTicks) >= Raft.PATIENCE_TICKS_MAX;
+    return heard && !outrun && !stuck && !isRemoved();
   }
 
   boolean isRemoved() {
@@ -146,6 +154,7 @@ public final class Leader implements Role {
   void tick(boolean heartbeat) {
     own.tick(log.lastIndex());
     own.silentTicks = 0;
+    outrunTicks = commit >= firstIndex && commit > own.match ? outrunTicks + 1 : 0;
     others.forEach(
         (member, progress) -> {
           progress.tick(log.lastIndex());

@@ -12,6 +12,9 @@ public interface Outbox {
    */
   void sendWhenDurable(Member to, Message message);
 
+  /** Whether any message is waiting for a sync. */
+  boolean awaitsSync();
+
   /** Asks for the leader's snapshot to be fetched, and then given to {@link Raft#beginRestore}. */
   void fetchSnapshot(Member leader);
 }

@@ -19,12 +19,13 @@ public final class Raft {
   private static final int PRE_VOTE_TICKS = 2;
 
   /** A vote needs two syncs, so each failed election allows more time for the next. */
-  private static final int PATIENCE_TICKS_MAX = 4 * ELECTION_TICKS;
+  static final int PATIENCE_TICKS_MAX = 8 * ELECTION_TICKS;
 
   private final int group;
   private final Member self;
   private final Log log;
   private final Outbox outbox;
+  private final long storedIndex;
   private Role role = new Follower(null);
   private long commit;
   private int quietTicks;
@@ -36,8 +37,10 @@ public final class Raft {
    * @param group decides the order in which members stand, so that a node's groups go to different
    *     successors
    * @param commit any index that is known to be committed in this log
+   * @param storedIndex how far the state machine has applied, which can be past the end of the log
    */
-  public Raft(int group, Member self, Log log, Outbox outbox, long commit) {
+  public Raft(int group, Member self, Log log, Outbox outbox, long commit, long storedIndex) {
+    this.storedIndex = storedIndex;
     this.group = group;
     this.self = self;
     this.log = log;
@@ -75,7 +78,8 @@ public final class Raft {
       if (!leader.isFit()) {
         follow(null);
       }
-    } else if (++quietTicks >= timeoutTicks) {
+    } else if (!outbox.awaitsSync() && ++quietTicks >= timeoutTicks) {
+      // Not while it syncs, or slow disks would have all members stand at once, again and again.
       campaign();
     }
   }
@@ -229,8 +233,10 @@ public final class Raft {
   private void onVoteRequest(Member from, long term, VoteRequest request) {
     long lastTerm = log.termAt(log.lastIndex());
     boolean upToDate =
-        request.getLastTerm() > lastTerm
-            || (request.getLastTerm() == lastTerm && request.getLastIndex() >= log.lastIndex());
+        couldLead(request.getLastIndex())
+            && (request.getLastTerm() > lastTerm
+                || (request.getLastTerm() == lastTerm
+                    && request.getLastIndex() >= log.lastIndex()));
     boolean free =
         request.getPreVote()
             ? term > log.term() && !hearsLeader()
@@ -239,7 +245,7 @@ public final class Raft {
     if (granted && !request.getPreVote()) {
       log.saveVote(term, from);
       follow(null);
-      standAfter(ELECTION_TICKS, null);
+      standAfter(Math.max(ELECTION_TICKS, morePatience()), null);
     }
     VoteReply.Builder reply = VoteReply.newBuilder().setPreVote(request.getPreVote());
     Message.Builder answer = message().setVoteReply(reply.setGranted(granted));
@@ -248,6 +254,19 @@ public final class Raft {
       // The member whose turn it was cannot win, so the next need not wait for its own.
       campaign();
     }
+  }
+
+  /**
+   * A leader applies what the others have synced, so a crash can leave its store ahead of its log.
+   * A shorter log than that could win only by the vote of a disk that has forgotten those entries.
+   */
+  private boolean couldLead(long lastIndex) {
+    return lastIndex >= storedIndex;
+  }
+
+  private int morePatience() {
+    patienceTicks = Math.min(PATIENCE_TICKS_MAX, 2 * patienceTicks);
+    return patienceTicks;
   }
 
   private boolean hearsLeader() {
@@ -273,7 +292,9 @@ public final class Raft {
 
   /** A member that removes itself may be the only one with that entry, so it stands until then. */
   private void stand(boolean preVote) {
-    if (restoring || !(voters().contains(self) || log.votersAt(commit).contains(self))) {
+    if (restoring
+        || !couldLead(log.lastIndex())
+        || !(voters().contains(self) || log.votersAt(commit).contains(self))) {
       return;
     }
     long term = log.term() + 1;
@@ -281,8 +302,7 @@ public final class Raft {
     Message.Builder message = Message.newBuilder().setTerm(term);
     if (!preVote) {
       log.saveVote(term, self);
-      patienceTicks = Math.min(PATIENCE_TICKS_MAX, 2 * patienceTicks);
-      standAfter(patienceTicks, null);
+      standAfter(morePatience(), null);
     }
     VoteRequest.Builder request =
         VoteRequest.newBuilder()

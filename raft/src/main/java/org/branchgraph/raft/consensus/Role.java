@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * pre-candidate -> candidate      a majority would vote for it
  * candidate     -> pre-candidate  silence
  * candidate     -> leader         a majority has voted for it
- * leader        -> follower       no majority answers, its disk is stuck, or it was removed
+ * leader        -> follower       no majority answers or stores, its disk is stuck, or it was removed
  * </pre>
  */
 sealed interface Role permits Role.Follower, Role.Candidate, Leader {
