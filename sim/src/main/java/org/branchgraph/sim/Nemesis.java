@@ -32,6 +32,7 @@ public final class Nemesis {
     POWER_CUT,
     RESTART,
     WIPE,
+    OLD_DISK,
     PAUSE,
     PARTITION,
     ONE_WAY_CUTS,
@@ -39,6 +40,7 @@ public final class Nemesis {
     DELAY,
     STALLS,
     SLOW_DISK,
+    STUCK_DISK,
     CLOCK_SKEW,
     CLOCK_JUMP,
     USURPER,
@@ -114,7 +116,8 @@ public final class Nemesis {
       case CRASH -> alone(node, () -> forAWhile(node::crash, node::start));
       case POWER_CUT -> forAWhile(this::crashAll, () -> cluster.nodes().forEach(SimNode::start));
       case RESTART -> alone(node, () -> forAWhile(node::stop, node::start));
-      case WIPE -> alone(node, () -> wipe(node));
+      case WIPE -> alone(node, () -> loseDisk(() -> forAWhile(node::wipe, node::start)));
+      case OLD_DISK -> alone(node, () -> loseDisk(() -> restore(node)));
       case PAUSE -> alone(node, () -> forAWhile(node::pause, node::resume));
       case PARTITION -> forAWhile(this::partition, network::heal);
       case ONE_WAY_CUTS -> forAWhile(this::cutSomeWires, network::heal);
@@ -124,6 +127,8 @@ public final class Nemesis {
       case SLOW_DISK ->
           forAWhile(
               () -> slowDisk(node, world.pick(List.of(20L, 150L, 600L))), () -> slowDisk(node, 0));
+      case STUCK_DISK ->
+          forAWhile(() -> node.host().setDiskStuck(true), () -> node.host().setDiskStuck(false));
       case CLOCK_SKEW -> node.host().setClockError(world.random().nextLong(-400, 400));
       case CLOCK_JUMP -> jumpClock(node);
       case USURPER -> usurp(anyGroup(), node);
@@ -155,18 +160,24 @@ public final class Nemesis {
   }
 
   /** One disk at a time, since losing two of three is more than any store survives. */
-  private void wipe(SimNode node) {
+  private void loseDisk(Runnable loss) {
     if (wiping || cluster.spec().rules().getReplicas() == 1) {
       return;
     }
     wiping = true;
     if (cluster.problems().isEmpty()) {
-      forAWhile(node::wipe, node::start);
+      loss.run();
       while (!stopped && !cluster.problems().isEmpty()) {
         world.sleep(500);
       }
     }
     wiping = false;
+  }
+
+  private void restore(SimNode node) {
+    Runnable restore = node.host().backUp();
+    forAWhile(() -> {}, () -> {});
+    forAWhile(restore, node::start);
   }
 
   /** Sometimes a node is on neither side, and reaches both. */

@@ -47,10 +47,10 @@ final class SimBackground implements Background {
 
   @Override
   public void stop() {
-    if (!waiting.isEmpty()) {
+    if (!waiting.isEmpty() && !process.host().isDiskStuck()) {
       process.host().folder().interrupt(world.pick(waiting));
-      waiting.clear();
     }
+    waiting.clear();
   }
 
   private void attempt(Runnable job) {

@@ -48,6 +48,10 @@ public final class SimNetwork {
     cuts.add(new Wire(from, to));
   }
 
+  public void mend(String from, String to) {
+    cuts.remove(new Wire(from, to));
+  }
+
   /** Cuts both directions between the sides. A host on neither side still reaches both. */
   public void partition(Collection<String> side, Collection<String> otherSide) {
     for (String one : side) {

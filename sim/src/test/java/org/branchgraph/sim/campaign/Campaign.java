@@ -47,7 +47,7 @@ final class Campaign {
   private static final Set<Fault> OF_THE_PARTNER =
       Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
   private static final Set<Fault> OF_ONE_NODE =
-      Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP, Fault.SLOW_DISK);
+      Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP, Fault.SLOW_DISK, Fault.STUCK_DISK);
 
   private final World world;
   private final SimCluster cluster;

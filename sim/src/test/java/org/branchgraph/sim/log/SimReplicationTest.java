@@ -2,205 +2,130 @@ package org.branchgraph.sim.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Longs;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import org.branchgraph.core.log.Member;
-import org.branchgraph.core.log.ReplicatedLog;
-import org.branchgraph.core.log.Replication;
-import org.branchgraph.core.log.StateMachine;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.store.Batch;
-import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.KeyRange;
-import org.branchgraph.core.store.Store;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.world.Host;
-import org.branchgraph.sim.world.SimProcess;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /** One group alone, under far more faults and changes of members than a cluster would see. */
 class SimReplicationTest {
-  private static final int GROUP = 7;
-  private static final byte[] KEY = KeyRange.ofGroup(GROUP).from();
 
   @Test
   void membersApplyTheSameEntriesThroughFaultsAndChangesOfMembers() {
-    Seeds.run(100, world -> new Group(world).exercise());
+    Seeds.run(100, SimReplicationTest::exercise);
   }
 
   @Test
   void theSameSeedGivesTheSameTrace() {
-    long trace = World.run(1, world -> new Group(world).exercise());
-    assertThat(World.run(1, world -> new Group(world).exercise())).isEqualTo(trace);
-    assertThat(World.run(2, world -> new Group(world).exercise())).isNotEqualTo(trace);
+    long trace = World.run(1, SimReplicationTest::exercise);
+    assertThat(World.run(1, SimReplicationTest::exercise)).isEqualTo(trace);
+    assertThat(World.run(2, SimReplicationTest::exercise)).isNotEqualTo(trace);
   }
 
-  private static final class Group {
-    final World world;
-    final SimReplication replication;
-    final List<Host> hosts = new ArrayList<>();
-    final List<Member> members = new ArrayList<>();
-    final Map<String, Chain> chains = new HashMap<>();
-    final Map<Long, Long> hashAt = new HashMap<>();
-
-    Group(World world) {
-      this.world = world;
-      replication = new SimReplication(world);
-      replication.setCheckpointMillisMax(4000);
-      for (int i = 0; i < 5; i++) {
-        hosts.add(world.newHost("n" + i));
-        members.add(Member.newBuilder().setNode("n" + i).build());
-      }
-      for (Host founder : hosts.subList(0, 3)) {
-        save(founder.store(), Replication.FOUNDING_INDEX, 0);
-        founder.store().flush();
-      }
-      hosts.forEach(this::boot);
-    }
-
-    void boot(Host host) {
-      if (!host.isUp()) {
-        chains.put(host.address(), new Chain(this, host.boot()));
-      }
-    }
-
-    void exercise() {
-      for (int step = 0; step < 60; step++) {
-        disturb(hosts.get(world.random().nextInt(5)), members.get(world.random().nextInt(5)));
-        world.sleep(world.random().nextLong(800));
-      }
-      world.network().heal();
-      hosts.forEach(this::boot);
-      long reached = hashAt.keySet().stream().max(Long::compare).orElse(0L);
-      world.await("every voter to move on", 20_000, () -> votersArePast(reached + 20));
-    }
-
-    boolean votersArePast(long index) {
-      Chain leader = chains.get(replication.leaderOf(GROUP));
-      return leader != null
-          && leader.log.members().stream()
-              .allMatch(voter -> chains.get(voter.getNode()).appliedIndex() > index);
-    }
-
-    void disturb(Host host, Member member) {
-      Chain leader = chains.get(replication.leaderOf(GROUP));
-      switch (world.random().nextInt(12)) {
-        case 0 -> host.crash();
-        case 1, 2 -> hosts.forEach(this::boot);
-        case 3 -> world.network().cut(host.address(), member.getNode());
-        case 4 -> world.network().setLoss(0.2);
-        case 5 -> world.network().setDelay(0.2, 1500);
-        case 6 -> world.network().heal();
-        case 7 -> replication.usurp(GROUP, host.address());
-        default -> {
-          if (leader != null) {
-            leader.lane.execute(() -> leader.reconfigure(member));
+  @Test
+  void aHealthyMajorityGoesOnThoughAllOtherFaultsStay() {
+    Seeds.run(
+        100,
+        world -> {
+          Group group = new Group(world);
+          group.storm();
+          // Changes of members must end, or no majority is one for good.
+          group.heal(group.hosts);
+          world.sleep(6000);
+          group.demandProgress(20_000);
+          List<Host> voters =
+              new ArrayList<>(group.leader().log.members().stream().map(group::hostOf).toList());
+          for (int i = 0; i < 12; i++) {
+            harm(world, world.pick(group.hosts), world.pick(group.hosts));
+            world.sleep(world.random().nextLong(500));
           }
-        }
-      }
-    }
+
+          Collections.shuffle(voters, world.random());
+          group.heal(voters.subList(0, voters.size() / 2 + 1));
+
+          for (int i = 0; i < 3; i++) {
+            group.demandProgress(20_000);
+            world.sleep(2000);
+          }
+        });
   }
 
-  private static void save(Store store, long index, long hash) {
-    Batch batch = new Batch();
-    batch.put(Column.META, KEY, ByteBuffer.allocate(16).putLong(index).putLong(hash).array());
-    store.write(batch);
+  @Test
+  void aGroupElectsAndCommitsThoughEveryDiskIsVerySlow() {
+    Seeds.run(
+        20,
+        world -> {
+          Group group = new Group(world);
+          group.demandProgress(5000);
+          long millis = world.pick(List.of(600L, 1000L, 2000L));
+          group.hosts.forEach(host -> host.setDiskMillis(millis));
+          group.demandProgress(30_000);
+
+          Host leader = group.hostOf(group.leader().self);
+          leader.crash();
+          if (world.chance(0.5)) {
+            group.boot(leader);
+          }
+
+          group.demandProgress(90_000);
+        });
   }
 
-  /** Hashes the entries that it applies, and proposes random ones while it leads. */
-  private static final class Chain implements StateMachine {
-    final Group group;
-    final Store store;
-    final Lane lane;
-    final ReplicatedLog log;
-    final Queue<Long> proposed = new ArrayDeque<>();
-    long term;
+  /** The restore leaves no trace, as that of a virtual machine's whole disk does. */
+  @Test
+  void aFormerLeaderWhoseStoreIsAheadOfItsLogJoinsNoMajorityThatLacksThoseEntries() {
+    Seeds.run(
+        20,
+        world -> {
+          Group group = new Group(world);
+          group.demandProgress(5000);
+          Host leader = group.hostOf(group.leader().self);
+          List<Host> followers = new ArrayList<>(group.hosts.subList(0, 3));
+          followers.remove(leader);
+          Host old = followers.getFirst();
+          leader.setDiskStuck(true);
+          Runnable restore = old.backUp();
+          world.sleep(500);
+          leader.store().flush();
+          group.hosts.forEach(Host::crash);
+          restore.run();
+          old.folder().renew();
 
-    Chain(Group group, SimProcess process) {
-      this.group = group;
-      store = process.host().store();
-      lane = process.newLane();
-      Member self = Member.newBuilder().setNode(process.host().address()).build();
-      log = group.replication.on(process, () -> {}).open(GROUP, self, lane, this);
-      lane.every(40, this::propose);
-    }
+          group.heal(List.of(leader, old));
+          world.sleep(10_000);
 
-    void propose() {
-      if (term != 0 && proposed.size() < ReplicatedLog.PROPOSALS_IN_FLIGHT_MAX) {
-        long value = lane.random().nextLong();
-        proposed.add(value);
-        log.propose(term, Longs.toByteArray(value));
-      }
-    }
+          assertThat(group.leader()).isNull();
+          group.heal(List.of(followers.getLast()));
+          group.demandProgress(20_000);
+        });
+  }
 
-    void reconfigure(Member member) {
-      if (!log.members().contains(member)) {
-        log.add(member);
-      } else if (log.members().size() > 3) {
-        log.remove(member);
-      } else {
-        log.transferLeadership(member);
-      }
-    }
+  private static void exercise(World world) {
+    Group group = new Group(world);
+    group.storm();
+    group.heal(group.hosts);
+    long reached = group.hashAt.keySet().stream().max(Long::compare).orElse(0L);
+    world.await("every voter to move on", 20_000, () -> votersArePast(group, reached + 20));
+  }
 
-    long field(int offset) {
-      byte[] state = store.get(Column.META, KEY);
-      return state == null ? 0 : ByteBuffer.wrap(state).getLong(offset);
-    }
+  private static boolean votersArePast(Group group, long index) {
+    Chain leader = group.leader();
+    List<Member> voters = leader == null ? List.of() : leader.log.members();
+    return leader != null
+        && voters.stream().allMatch(voter -> group.on(group.hostOf(voter)).appliedIndex() > index);
+  }
 
-    @Override
-    public long appliedIndex() {
-      return field(0);
-    }
-
-    @Override
-    public List<Member> founders() {
-      return group.members.subList(0, 3);
-    }
-
-    @Override
-    public void apply(long index, byte[] entry) {
-      assertThat(index).isGreaterThan(appliedIndex());
-      if (term != 0) {
-        assertThat(Longs.fromByteArray(entry)).isEqualTo(proposed.poll());
-      }
-      long hash = field(8) * 31 + Longs.fromByteArray(entry);
-      assertThat(group.hashAt.computeIfAbsent(index, unused -> hash)).isEqualTo(hash);
-      save(store, index, hash);
-    }
-
-    @Override
-    public void lead(long newTerm) {
-      assertThat(term).isZero();
-      term = newTerm;
-    }
-
-    @Override
-    public void follow(String leader) {
-      term = 0;
-      proposed.clear();
-    }
-
-    @Override
-    public List<KeyRange> ranges() {
-      return List.of(KeyRange.ofGroup(GROUP));
-    }
-
-    @Override
-    public void restoring() {
-      assertThat(term).isZero();
-    }
-
-    @Override
-    public void restored() {
-      assertThat(field(8)).isEqualTo(group.hashAt.getOrDefault(appliedIndex(), 0L));
+  private static void harm(World world, Host host, Host other) {
+    switch (world.random().nextInt(8)) {
+      case 0 -> host.crash();
+      case 1, 2 -> host.setDiskStuck(true);
+      case 3 -> host.setDiskMillis(world.pick(List.of(100L, 600L, 1500L)));
+      case 4 -> world.network().partition(List.of(host.address()), List.of(other.address()));
+      default -> world.network().cut(host.address(), other.address());
     }
   }
 }
