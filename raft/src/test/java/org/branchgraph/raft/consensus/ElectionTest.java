@@ -49,6 +49,34 @@ class ElectionTest extends TestGroup {
   }
 
   @Test
+  void nobodyWaitsForTheTurnOfALeaderWhoseConnectionsBroke() {
+    start("abc");
+    for (int term = 0; term < 6; term++) {
+      b.raft.leaderLost();
+      c.raft.leaderLost();
+      assertThat(List.of(b.needsSync(), c.needsSync())).containsExactlyInAnyOrder(true, false);
+      settle(b, c);
+      assertThat(b.leads() || c.leads()).isTrue();
+
+      tick(5, a, b, c);
+      a.stand();
+      settle(a, b, c);
+    }
+  }
+
+  @Test
+  void oneBrokenConnectionDeposesNobody() {
+    start("abc");
+    for (TestMember follower : List.of(b, c)) {
+      follower.raft.leaderLost();
+      tick(2, follower);
+      follower.raft.campaign();
+      tick(1, a, b, c);
+      assertThat(a.leads()).isTrue();
+    }
+  }
+
+  @Test
   void aLeaderThatCanSendButNotHearGivesWay() {
     start("abc");
     for (int i = 0; i < 4 * ELECTION_TICKS; i++) {
