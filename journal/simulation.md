@@ -7,7 +7,7 @@ twice. We wanted thousands of fault runs an hour, each of which can be played ag
 
 ## Choices
 
-**The stand-in for Raft.** An oracle that hands entries to members would have been shorter, but each
+**The stand-in for Raft** has since given way to the [real one](checking-consensus.md). An oracle that hands entries to members would have been shorter, but each
 odd state (a deposed leader, a tail that is kept or lost) would then exist only if we thought of it. A
 small real Raft produces them by itself. Only the election is a short cut: it happens in an instant
 among members that reach each other. It has a test of its own, and it checks its callers too: it was

@@ -20,7 +20,7 @@ class SearchTest {
             "abc ELECTION=3",
             "abc ELECTION=2 PROPOSAL=1",
             "abc ELECTION=2 CRASH=1",
-            "abc ELECTION=2 READ=1",
+            "abc ELECTION=2 READ=2",
             "abc ELECTION=2 COMPACTION=1",
             "abc ELECTION=2 CHANGE=1",
             "ab ELECTION=3 CHANGE=2",
