@@ -55,22 +55,24 @@ def test_exiting_waits_for_the_commits_under_way(cluster: Cluster, branch: Branc
 def test_a_forked_child_is_told_why_it_cannot_connect(cluster: Cluster) -> None:
     script = f"""
         import os
-        def in_child():
+        connect = lambda: branchgraph.connect({str(cluster.config)!r})
+        def in_child(database):
             if os.fork() == 0:
                 try:
-                    print(branchgraph.connect({str(cluster.config)!r}).branch("main"), flush=True)
+                    print(database().branch("main"), flush=True)
                 except branchgraph.InvalidArgument as refusal:
                     print(refusal, flush=True)
                 os._exit(0)
             os.wait()
-        in_child()
-        db = branchgraph.connect({str(cluster.config)!r})
+        db = connect()
+        in_child(connect)
+        in_child(lambda: db)
         db.branch("main")
-        in_child()
+        in_child(connect)
     """
-    before, after = run_python(script).splitlines()
+    before, inherited, after = run_python(script).splitlines()
     assert before == "Branch('main')"
-    assert "'spawn'" in after
+    assert "'spawn'" in inherited and "'spawn'" in after
 
 
 def test_a_client_learns_the_nodes_unless_it_is_pinned(cluster: Cluster, tmp_path: Path) -> None:

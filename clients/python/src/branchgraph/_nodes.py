@@ -1,6 +1,7 @@
 """The nodes that the client may use, the choice among them, and a call's tries."""
 
 import itertools
+import os
 import random
 import secrets
 import threading
@@ -15,7 +16,7 @@ from google.protobuf.message import Message
 from branchgraph._config import Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
 from branchgraph._pipeline import Pipeline
-from branchgraph._session import SLOW, M, Session, is_forked, require_unforked
+from branchgraph._session import SLOW, M, Session, require_unforked
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
@@ -127,6 +128,7 @@ class Nodes:
         self.closed = False
         self.client_id = secrets.randbits(64)
         self.sequence = itertools.count(1)
+        self._process = os.getpid()
         self._by_address = {address: Node(address, self) for address in config.nodes}
         # Serves whatever has no better place, so that a small client needs one connection.
         self._home = _random.choice(list(self._by_address.values()))
@@ -136,7 +138,11 @@ class Nodes:
 
     def choose(self, hint: str, avoid: Node | None) -> Node:
         """`hint` is the address that the cluster recommends; `avoid` has just failed the caller."""
-        require_unforked()
+        if self._process != os.getpid():  # Its commits' ids would also be the parent's.
+            raise InvalidArgument(
+                "a connection does not survive fork(); use threads, or start processes with"
+                " multiprocessing's 'spawn' method and connect in each"
+            )
         for node in (self._named(hint), self._home):
             if node is not None and node is not avoid and node.is_healthy():
                 return node
@@ -195,7 +201,7 @@ class Nodes:
                 raise
 
     def close(self) -> None:
-        if is_forked():  # The connections are the parent's.
+        if self._process != os.getpid():  # The connections are the parent's.
             return
         self.pipeline.close()
         self.closed = True

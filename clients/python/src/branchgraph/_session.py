@@ -40,13 +40,9 @@ _CHANNEL_OPTIONS = [
 _grpc_process: int | None = None
 
 
-def is_forked() -> bool:
-    return _grpc_process is not None and _grpc_process != os.getpid()
-
-
 def require_unforked() -> None:
     """Refuses at once what would otherwise hang until the timeout."""
-    if is_forked():
+    if _grpc_process is not None and _grpc_process != os.getpid():
         raise InvalidArgument(
             "this process was forked from one that had connected, and gRPC does not survive fork();"
             " use threads, or multiprocessing's 'spawn' method, and connect in each process"

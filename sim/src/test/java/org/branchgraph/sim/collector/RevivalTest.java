@@ -16,6 +16,8 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.Pass;
+import org.branchgraph.api.ReadFrame;
+import org.branchgraph.api.Request;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
@@ -141,6 +143,25 @@ class RevivalTest {
           tx.link("root", "to", "c");
           tx.rollback();
           assertThat(entities(scene.main)).containsExactly("b", "c", "hub");
+        });
+  }
+
+  @Test
+  void frameHoldsWhatItShowsAndNothingElse() {
+    assertFrameHolds(ReadFrame.newBuilder().addIds("b"), "b", "c", "hub");
+    assertFrameHolds(ReadFrame.newBuilder().setType("T"), "a", "b", "c", "hub");
+    assertFrameHolds(ReadFrame.newBuilder().setLinks(true), "a", "b", "c", "hub");
+    assertFrameHolds(ReadFrame.newBuilder().setType("none"), "hub");
+    assertFrameHolds(ReadFrame.newBuilder().setLinks(true).setType("none"), "hub");
+  }
+
+  private static void assertFrameHolds(ReadFrame.Builder frame, String... left) {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = scene.main.strong();
+          sweepChain(scene, () -> tx.send(Request.newBuilder().setFrame(frame)));
+          tx.rollback();
+          assertThat(entities(scene.main)).containsExactly(left);
         });
   }
 
