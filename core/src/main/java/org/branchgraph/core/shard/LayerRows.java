@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -120,12 +121,16 @@ final class LayerRows {
     }
   }
 
-  void delete(byte[] key) {
+  void delete(byte[] key, BooleanSupplier mayUncover) {
     long position = Longs.fromByteArray(key);
     Side side = Side.of(key);
     forgetHeader(key);
     Object row = cached(position, side, false);
     if (row instanceof ChunkedRow chunked && chunked.remove(key)) {
+      if (!mayUncover.getAsBoolean()) {
+        resized(position, side, chunked);
+        return;
+      }
       // An older version may show again. Looking it up spares reading the whole row.
       KeyRange record = Spans.stored(layer, Spans.of(Keys.recordKey(key)));
       try (Cursor older = store.scanWithoutWaiting(record)) {

@@ -234,7 +234,7 @@ public final class Replica implements StateMachine {
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
-    rows.written(batch);
+    rows.written(batch, entry);
 
     if (leading != null) {
       leading.proposer.oldestApplied();

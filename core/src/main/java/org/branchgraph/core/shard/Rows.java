@@ -153,7 +153,7 @@ final class Rows {
   }
 
   /** To be told of everything that the replica writes. */
-  void written(Batch batch) {
+  void written(Batch batch, Entry entry) {
     if (layers.isEmpty()) {
       return;
     }
@@ -170,7 +170,7 @@ final class Rows {
           LayerRows rows = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
           if (rows != null) {
             past.delete(rows, key);
-            rows.delete(key);
+            rows.delete(key, () -> mayUncover(entry));
           }
         }
         case Batch.Clear(KeyRange range) -> {
@@ -182,6 +182,13 @@ final class Rows {
         }
       }
     }
+  }
+
+  /** Pruning, which alone has no epoch, takes a record's newest version only after all others. */
+  private static boolean mayUncover(Entry entry) {
+    return entry.getCommandsList().stream()
+        .map(command -> command.getUpkeep().getRewrite())
+        .anyMatch(rewrite -> rewrite.getRemovalsCount() > 0 && rewrite.getEpoch() < Long.MAX_VALUE);
   }
 
   /** For when the store changes behind the replica's back. The rows age out of the cache. */
