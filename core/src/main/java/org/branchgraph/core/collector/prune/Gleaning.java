@@ -37,6 +37,7 @@ final class Gleaning {
 
   private final IntFunction<Needs> needsOf;
   private final SortedMap<Integer, Finds> finds = new TreeMap<>();
+  private final List<HeldVersions.Held> held = new ArrayList<>();
   private int found;
   private int layer;
   private Needs needs;
@@ -54,6 +55,11 @@ final class Gleaning {
 
   SortedMap<Integer, Finds> finds() {
     return finds;
+  }
+
+  /** The versions that stay only for a hold. */
+  List<HeldVersions.Held> held() {
+    return held;
   }
 
   /** The page starts in the middle of an entity, perhaps past its flag. */
@@ -97,7 +103,11 @@ final class Gleaning {
     for (long replacedAt = Long.MAX_VALUE; walk.isInRecordOf(first); walk.next()) {
       long stamp = walk.stamp();
       boolean holdable = !part.isCollectors() || isSwept(part, walk.value());
-      if (replacedAt <= needs.from() && !(holdable && needs.holds(stamp, replacedAt))) {
+      long holder = holdable && replacedAt <= needs.from() ? needs.holder(stamp, replacedAt) : 0;
+      if (holder != 0) {
+        held.add(new HeldVersions.Held(walk.position(), holder));
+      }
+      if (replacedAt <= needs.from() && holder == 0) {
         add(walk.key(), walk.value(), findsOfLayer().replaced);
       } else if (isSpent(walk, part)) {
         lastTombstones.add(walk.key());

@@ -4,10 +4,13 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
@@ -28,12 +31,16 @@ final class Holds {
   /** For each branch that has a merge base, since when it can have had entities of its own. */
   private final Map<Integer, Long> merged = new HashMap<>();
 
+  private final List<Branch> trunks = new ArrayList<>();
+
   Holds(CatalogView catalog) {
     this.catalog = catalog;
     for (Branch branch : catalog.branches().toList()) {
       if (!Burials.isErased(catalog, branch)) {
         if (branch.getParent() != 0) {
           add(branch.getParent(), branch.getForkedAt());
+        } else if (!branch.getMirror()) {
+          trunks.add(branch);
         }
         branch.getPublishedList().forEach(published -> add(branch.getId(), published.getStamp()));
       }
@@ -114,13 +121,42 @@ final class Holds {
    * another sum, one has been let go, and versions may be unneeded that no commit has touched.
    */
   long digest(Shard shard, long horizon) {
-    long digest = 0;
+    return layersOf(shard).mapToLong(layer -> digest(layer, horizon)).sum();
+  }
+
+  /** As {@link #digest}, of what frees versions that no {@link HeldVersions} lead to. */
+  long untrackedDigest(Shard shard, long horizon) {
+    long digest =
+        layersOf(shard).filter(this::isMirror).mapToLong(layer -> digest(layer, horizon)).sum();
+    for (Branch trunk : trunks) {
+      boolean isHere =
+          Keys.firstPosition(trunk.getId()) < shard.getTo()
+              && Keys.firstPosition(trunk.getId() + 1) > shard.getFrom();
+      digest += isHere ? HashCommon.murmurHash3(sweepsAbove(trunk) ^ trunk.getId()) : 0;
+    }
+    return digest;
+  }
+
+  boolean isMirror(int layer) {
+    Branch branch = catalog.branch(layer);
+    return branch != null && branch.getMirror();
+  }
+
+  boolean isHeld(int layer, long stamp) {
+    return stamps.getOrDefault(layer, LongSortedSets.EMPTY_SET).contains(stamp);
+  }
+
+  private IntStream layersOf(Shard shard) {
     int first = Keys.layerAt(shard.getFrom());
-    for (int layer : stamps.subMap(first, true, Keys.layerAt(shard.getTo() - 1), true).keySet()) {
-      Needs needs = needs(layer, horizon);
-      for (long stamp : needs.held().headSet(needs.from() + 1).toLongArray()) {
-        digest += HashCommon.murmurHash3(stamp + HashCommon.murmurHash3((long) layer));
-      }
+    return stamps.subMap(first, true, Keys.layerAt(shard.getTo() - 1), true).keySet().stream()
+        .mapToInt(Integer::intValue);
+  }
+
+  private long digest(int layer, long horizon) {
+    Needs needs = needs(layer, horizon);
+    long digest = 0;
+    for (long stamp : needs.held().headSet(needs.from() + 1).toLongArray()) {
+      digest += HashCommon.murmurHash3(stamp + HashCommon.murmurHash3((long) layer));
     }
     return digest;
   }

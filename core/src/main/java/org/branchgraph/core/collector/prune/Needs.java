@@ -17,8 +17,9 @@ record Needs(long from, LongSortedSet held, long sweepsAbove, long judged) {
     return new Needs(from, held, sweepsAbove, stamp);
   }
 
-  /** Whether a held stamp sees a version that stood from its own until another replaced it. */
-  boolean holds(long stamp, long replacedAt) {
-    return !held.isEmpty() && !held.subSet(stamp, replacedAt).isEmpty();
+  /** The last held stamp that sees a version which stood from its own until another, or 0. */
+  long holder(long stamp, long replacedAt) {
+    LongSortedSet holders = held.isEmpty() ? held : held.subSet(stamp, replacedAt);
+    return holders.isEmpty() ? 0 : holders.lastLong();
   }
 }

@@ -1,10 +1,13 @@
 package org.branchgraph.core.collector.prune;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
@@ -16,6 +19,9 @@ public final class Pruner {
   private static final long CHECK_MILLIS = 1000;
   private static final int REST_PER_WORK = 3;
 
+  /** A round walks every record of a busy entity, however few of them have changed. */
+  private static final long REST_MILLIS_MIN = 10_000;
+
   /** Bounded, so that pruning keeps up with any load that it can keep up with at all. */
   private static final long REST_MILLIS_MAX = 30_000;
 
@@ -26,6 +32,7 @@ public final class Pruner {
   private final Replicas replicas;
   private final Store store;
   private final Pace pace;
+  private final Map<Integer, HeldVersions> held = new HashMap<>();
   private Deadline fullScanRest;
 
   public Pruner(Gateway gateway, Replicas replicas, Store store, Pace pace) {
@@ -44,6 +51,8 @@ public final class Pruner {
   private void pruneAll() {
     CatalogView catalog = gateway.catalog().view();
     List<Replica> due = replicas.all().stream().filter(each -> isDue(each, catalog)).toList();
+    held.keySet()
+        .retainAll(replicas.all().stream().filter(Replica::isLeader).map(Replica::id).toList());
     if (due.isEmpty()) {
       return;
     }
@@ -57,7 +66,14 @@ public final class Pruner {
         continue;
       }
       long shardBegan = lane.nanos();
-      ShardPruning pruning = new ShardPruning(gateway, replica, store, pace, holds);
+      ShardPruning pruning =
+          new ShardPruning(
+              gateway,
+              replica,
+              store,
+              pace,
+              holds,
+              held.computeIfAbsent(replica.id(), unused -> new HeldVersions()));
       // A shard that fails is taken up again, from where its log says that it stands.
       lane.start(() -> pruning.run(mayScan)).settle();
       scanMillis += pruning.scannedAll() ? millisSince(shardBegan) : 0;
@@ -65,7 +81,8 @@ public final class Pruner {
     if (scanMillis > 0) {
       fullScanRest = lane.deadline(REST_PER_FULL_SCAN * scanMillis);
     }
-    lane.sleep(Math.min(REST_MILLIS_MAX, REST_PER_WORK * millisSince(began)));
+    long least = Math.min(REST_MILLIS_MIN, catalog.retention() / Stamps.MILLISECOND);
+    lane.sleep(Math.clamp(REST_PER_WORK * millisSince(began), least, REST_MILLIS_MAX));
   }
 
   private boolean isDue(Replica replica, CatalogView catalog) {

@@ -38,8 +38,9 @@ import org.branchgraph.core.view.View;
 
 /**
  * One round of pruning on a shard's leader. A version stops being needed when the horizon passes
- * the one that replaced it, so the journal says where to look. Only after a hold was let go, or a
- * split, or when so much has changed that it is the cheaper way, is the whole shard walked.
+ * the one that replaced it, so the journal says where to look, or when its hold is let go. The
+ * whole shard is walked only if the leader does not know what that hold kept, after a split, or
+ * when so much has changed that it is the cheaper way.
  */
 final class ShardPruning {
   private static final int POSITIONS_PER_WINDOW = 100_000;
@@ -60,13 +61,16 @@ final class ShardPruning {
   private final Store store;
   private final Pace pace;
   private final Holds holds;
+  private final HeldVersions held;
   private final Shard shard;
   private final long term;
   private final long horizon;
   private boolean scannedAll;
   private long judged;
 
-  ShardPruning(Gateway gateway, Replica replica, Store store, Pace pace, Holds holds) {
+  ShardPruning(
+      Gateway gateway, Replica replica, Store store, Pace pace, Holds holds, HeldVersions held) {
+    this.held = held;
     this.gateway = gateway;
     this.replica = replica;
     this.store = store;
@@ -100,14 +104,18 @@ final class ShardPruning {
     boolean scanDue =
         before.getScanDue()
             || before.getPruned() < shard.getBornAt()
-            || before.getHolds() != holds.digest(shard, before.getPruned());
+            || (held.isComplete(term, shard)
+                ? held.untracked != holds.untrackedDigest(shard, before.getPruned())
+                : before.getHolds() != holds.digest(shard, before.getPruned()));
     scannedAll = scanDue && mayScanAll;
     if (scannedAll) {
       pruneAll();
     } else {
       judged = before.getPruned();
       pruneChanged(before.getPruned());
+      prune(held.released(holds));
     }
+    held.forgetReleased(holds);
     log(
         Upkeep.newBuilder()
             .setHorizon(
@@ -117,10 +125,12 @@ final class ShardPruning {
                     .setHolds(holds.digest(shard, horizon))
                     .setScanDue(scanDue && !scannedAll)
                     .setJournal(Math.min(horizon, Horizons.journalHorizon(holds.catalog())))));
+    held.untracked = holds.untrackedDigest(shard, horizon);
   }
 
   private void pruneAll() {
-    prune(new long[] {shard.getFrom()}, shard.getTo() - shard.getFrom());
+    held.refill(
+        term, shard, () -> prune(new long[] {shard.getFrom()}, shard.getTo() - shard.getFrom()));
   }
 
   /** However far behind it falls, a round costs no more than one scan. */
@@ -135,13 +145,17 @@ final class ShardPruning {
         pruneAll();
         return;
       }
-      prune(
-          Arrays.stream(changes.positions())
-              .filter(position -> position >= shard.getFrom() && position < shard.getTo())
-              .toArray(),
-          1);
+      prune(changes.positions());
       after = changes.until();
     }
+  }
+
+  private void prune(long[] positions) {
+    prune(
+        Arrays.stream(positions)
+            .filter(position -> position >= shard.getFrom() && position < shard.getTo())
+            .toArray(),
+        1);
   }
 
   /** Goes over that many positions from each start. */
@@ -150,6 +164,7 @@ final class ShardPruning {
       Stop from = stop;
       Gleaning gleaning = new Gleaning(this::needs);
       stop = pace.run(gateway.lane(), () -> glean(gleaning, starts, width, from));
+      held.addAll(gleaning.held(), holds);
       remove(gleaning.finds());
     }
   }
