@@ -14,6 +14,9 @@ public enum Probe {
   VERSIONS(setting -> ReadProbes.versions(setting.database(), setting.period())),
   SHAPES(setting -> ReadProbes.shapes(setting.database(), setting.period())),
   PASS(PassProbe::run),
+  SWEEP(SweepProbe::chains),
+  RING(SweepProbe::ring),
+  HUB(SweepProbe::hub),
   SYNC(SyncProbe::run);
 
   @SuppressWarnings("ImmutableEnumChecker") // They hold no state.
@@ -26,7 +29,8 @@ public enum Probe {
   /** The clusters that it needs, each a variant of the given one. */
   public List<ClusterSpec> clusters(ClusterSpec spec) {
     return switch (this) {
-      case PASS -> List.of(spec.withRetention(PassProbe.RETENTION.toSeconds() + "s"));
+      case PASS, SWEEP, RING, HUB ->
+          List.of(spec.withRetention(PassProbe.RETENTION.toSeconds() + "s"));
       case SYNC -> List.of(spec, spec);
       default -> List.of(spec);
     };
