@@ -13,6 +13,11 @@ import org.branchgraph.core.cluster.Roster;
  */
 record Budget(long markBytes, long sweepBytes) {
 
+  /** For what its shards keep from one mark to the next. */
+  static long scanBytes() {
+    return Runtime.getRuntime().maxMemory() / 16;
+  }
+
   static Budget of(CatalogView catalog) {
     if (catalog.version() == 0) {
       throw UNAVAILABLE.because("this node has not joined its cluster yet");

@@ -3,6 +3,7 @@ package org.branchgraph.core.collector;
 import java.util.List;
 import java.util.function.Supplier;
 import org.branchgraph.core.collector.fence.Gatekeeper;
+import org.branchgraph.core.collector.mark.Allowance;
 import org.branchgraph.core.collector.mark.MarkWorker;
 import org.branchgraph.core.collector.mark.ScanService;
 import org.branchgraph.core.collector.prune.Pruner;
@@ -32,8 +33,9 @@ public final class Collector {
     Pace marking = new Pace(control.lane(), commits, REST_PER_SCAN);
     Pace pruning = new Pace(control.lane(), commits, REST_PER_SCAN);
     Pace tracing = new Pace(control.lane(), commits, REST_PER_TRACE);
+    Allowance scanMemory = new Allowance(Budget.scanBytes());
     for (Gatekeeper.Gate gate : gates) {
-      new ScanService(gate.gateway(), gate.replicas(), store, marking).start();
+      new ScanService(gate.gateway(), gate.replicas(), store, marking, scanMemory).start();
       new Pruner(gate.gateway(), gate.replicas(), store, pruning).start();
       new Reclaimer(gate.gateway().lane(), gate.replicas(), store, commits).start();
     }

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -187,10 +188,26 @@ final class PassRun {
 
   /** One branch's trouble does not stop the others' sweeps. */
   private void visitAll(Mark mark, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
-    List<Suspects> branches = List.copyOf(mark.suspects());
-    report.setPhase(Pass.Phase.SWEEPING).setBranches(branches.size()).clearBranchesSwept();
-    oldestSnapshot = gateway.clock().now();
+    report.setPhase(Pass.Phase.SWEEPING).clearBranches().clearBranchesSwept();
     List<Failure> failures = new ArrayList<>();
+    for (Collection<Suspects> lot; !(lot = mark.nextSuspects()).isEmpty(); ) {
+      report.setBranches(report.getBranches() + lot.size());
+      oldestSnapshot = gateway.clock().now();
+      visitAll(mark, List.copyOf(lot), report, visitor, failures);
+    }
+    if (!failures.isEmpty()) {
+      throw UNAVAILABLE.because(
+          "%d branches were not swept: %s"
+              .formatted(failures.size(), failures.getFirst().getMessage()));
+    }
+  }
+
+  private void visitAll(
+      Mark mark,
+      List<Suspects> branches,
+      Pass.Builder report,
+      BiConsumer<Branch, Advice> visitor,
+      List<Failure> failures) {
     Parallel.forEach(
         lane,
         branches,
@@ -205,11 +222,6 @@ final class PassRun {
           }
           report.setBranchesSwept(report.getBranchesSwept() + 1);
         });
-    if (!failures.isEmpty()) {
-      throw UNAVAILABLE.because(
-          "%d branches were not swept: %s"
-              .formatted(failures.size(), failures.getFirst().getMessage()));
-    }
   }
 
   private void sweep(Branch branch, Advice advice, Sweep.Terms terms) {

@@ -266,6 +266,24 @@ class PassTest {
   }
 
   @Test
+  void onePassTakesManyRoundsOfGarbageThatSharesItsTargets() {
+    Scene.play(
+        2,
+        Scene.SPEC.withRules(rules -> rules.setCollectorBytes(400_000)),
+        scene -> {
+          Stream<String> chains =
+              IntStream.range(0, 400).mapToObj(i -> chain("n" + i + "-", 3) + ">live" + i % 2);
+          draw(
+              scene.main,
+              Stream.concat(Stream.of("root>live0>live1"), chains).toArray(String[]::new));
+          scene.age();
+          assertThat(scene.collect().getCollected()).isEqualTo(1200);
+          assertThat(entities(scene.main)).containsExactly("live0", "live1");
+          assertThat(scene.pass(true).getBranches()).as("branches with flags").isZero();
+        });
+  }
+
+  @Test
   void componentLargerThanMemoryGoesInSlicesThatCutNoCycle() {
     Scene.play(
         2,

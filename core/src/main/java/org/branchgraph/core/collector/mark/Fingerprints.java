@@ -10,10 +10,10 @@ import org.branchgraph.core.graph.Spans;
  * The 64 bits that stand for an id in the mark. The high half is the entity's hash, so a
  * fingerprint also says where the entity is stored. Two ids with one fingerprint keep each other.
  */
-final class Fingerprints {
+public final class Fingerprints {
   private Fingerprints() {}
 
-  static long of(String id) {
+  public static long of(String id) {
     byte[] bytes = id.getBytes(UTF_8);
     return of(bytes, 0, bytes.length);
   }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
@@ -14,6 +15,8 @@ import org.branchgraph.core.catalog.CatalogView;
 final class Lineage {
   private final Int2ObjectMap<Branch> branches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<List<Branch>> forks = new Int2ObjectOpenHashMap<>();
+
+  private final int[] layers;
 
   /** Unless {@code alone} is 0, all branches but that one count as deleted. */
   static Lineage of(CatalogView catalog, int alone) {
@@ -39,10 +42,18 @@ final class Lineage {
       }
     }
     forks.values().forEach(siblings -> siblings.sort(comparingLong(Branch::getForkedAt)));
+    layers = branches.keySet().intStream().sorted().toArray();
   }
 
-  boolean contains(int layer) {
-    return branches.containsKey(layer);
+  /** The lowest layer that is not below this one, or 0. */
+  int firstLayerFrom(int layer) {
+    int found = Arrays.binarySearch(layers, layer);
+    int index = found < 0 ? -found - 1 : found;
+    return index < layers.length ? layers[index] : 0;
+  }
+
+  long createdIn(int layer) {
+    return branches.getOrDefault(layer, Branch.getDefaultInstance()).getCreatedIn();
   }
 
   boolean isLive(int layer) {

@@ -23,11 +23,13 @@ import org.branchgraph.core.transaction.Gateway;
 
 /** The coordinator's handle on one mark. The workers keep it, for questions, until it is closed. */
 public final class Mark implements AutoCloseable {
-  /** What is past this waits for the next pass. */
+  /** So many are held at a time. */
   private static final int SUSPECTS_MAX = 4_000_000;
 
   private final Gateway gateway;
   private final MarkPlan plan;
+  private int listedWorkers;
+  private int listedVertices;
   private boolean closed;
 
   /**
@@ -85,17 +87,17 @@ public final class Mark implements AutoCloseable {
             });
   }
 
-  public Collection<Suspects> suspects() {
+  /** The next lot of suspects, by branch; none once all have been taken. */
+  public Collection<Suspects> nextSuspects() {
     SortedMap<Integer, Suspects> byLayer = new TreeMap<>();
-    int count = 0;
-    for (String worker : plan.getWorkersList()) {
-      SuspectsPage page = SuspectsPage.newBuilder().setResume(0).build();
-      while (page.hasResume() && count < SUSPECTS_MAX) {
-        SuspectsRequest.Builder request = SuspectsRequest.newBuilder().setMark(plan.getId());
-        page = call(worker, MarkCalls.SUSPECTS, request.setFrom(page.getResume()).build()).await();
-        count += file(page.getUnmarked(), byLayer, Suspects::unmarked);
-        count += file(page.getFlagged(), byLayer, Suspects::flagged);
-      }
+    for (int count = 0; count < SUSPECTS_MAX && listedWorkers < plan.getWorkersCount(); ) {
+      SuspectsRequest request =
+          SuspectsRequest.newBuilder().setMark(plan.getId()).setFrom(listedVertices).build();
+      SuspectsPage page = call(plan.getWorkers(listedWorkers), MarkCalls.SUSPECTS, request).await();
+      count += file(page.getUnmarked(), byLayer, Suspects::unmarked);
+      count += file(page.getFlagged(), byLayer, Suspects::flagged);
+      listedVertices = page.getResume();
+      listedWorkers += page.hasResume() ? 0 : 1;
     }
     return byLayer.values();
   }

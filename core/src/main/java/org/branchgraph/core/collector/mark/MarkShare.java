@@ -154,6 +154,7 @@ final class MarkShare {
   private ScanRequest request(Shard shard) {
     ScanRequest.Builder request =
         ScanRequest.newBuilder()
+            .setMark(plan.getId())
             .setTo(shard.getTo())
             .setSlice(index)
             .setSlices(plan.getWorkersCount())

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.collector.scan.Walk.ID_OFFSET;
 
 import com.google.common.primitives.Longs;
+import java.util.HashMap;
+import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
@@ -16,56 +19,78 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas on one lane do for a mark. They read whatever the store has at the moment. */
 public final class ScanService {
-  private record Terms(long old, int alone) {}
+  private static final long TIDY_MILLIS = 20_000;
 
   private final Gateway gateway;
   private final Replicas replicas;
   private final Store store;
   private final Pace pace;
+  private final Allowance memory;
+  private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
-  private @Nullable Terms lineageFor;
+  private long lineageFor;
+  private Deadline idle;
 
-  public ScanService(Gateway gateway, Replicas replicas, Store store, Pace pace) {
+  public ScanService(Gateway gateway, Replicas replicas, Store store, Pace pace, Allowance memory) {
     this.gateway = gateway;
     this.replicas = replicas;
     this.store = store;
     this.pace = pace;
+    this.memory = memory;
+    idle = gateway.lane().deadline(0);
   }
 
   public void start() {
     gateway.rpc().serve(MarkCalls.SCAN, (shard, request) -> scan(replicas.get(shard), request));
     gateway.rpc().serve(MarkCalls.NAMES, (shard, request) -> names(replicas.get(shard), request));
+    gateway.lane().every(TIDY_MILLIS, this::tidy);
   }
 
   private ScanPage scan(Replica replica, ScanRequest request) {
-    byte[] from = request.getFrom().toByteArray();
-    Lineage branches = lineage(new Terms(request.getOld(), request.getAlone()));
-    replica.requireHolds(Walk.position(from));
+    idle = gateway.lane().deadline(TIDY_MILLIS);
+    Lineage branches = lineage(request);
+    ScanCache cache = cache(replica, request.getMark());
+    EarlierScan earlier = cache.earlier();
+    replica.requireHolds(ScanRanges.start(request));
     long end = Math.min(request.getTo(), replica.shard().getTo());
-    return pace.run(
-        gateway.lane(),
-        () -> {
-          try (Walk walk = new Walk(store.scanSettled(Walk.range(from, end)))) {
-            return new ShardScan(walk, branches, request).page(end);
-          }
-        });
+    ShardScan scan = new ShardScan(store, branches, earlier, request, end);
+    ScanPage page =
+        pace.run(
+            gateway.lane(),
+            () -> {
+              try (scan) {
+                return scan.page();
+              }
+            });
+    cache.keep(scan.reusable());
+    return page;
   }
 
   /** Built once for each mark. */
-  private Lineage lineage(Terms terms) {
-    if (lineage == null || !terms.equals(lineageFor)) {
+  private Lineage lineage(ScanRequest request) {
+    if (lineage == null || request.getMark() != lineageFor) {
       CatalogView catalog = gateway.catalog().view();
-      lineage =
-          gateway
-              .lane()
-              .offload(
-                  () -> {
-                    store.settle();
-                    return Lineage.of(catalog, terms.alone());
-                  });
-      lineageFor = terms;
+      lineage = gateway.lane().offload(() -> Lineage.of(catalog, request.getAlone()));
+      lineageFor = request.getMark();
     }
     return lineage.await();
+  }
+
+  private ScanCache cache(Replica replica, long mark) {
+    ScanCache cache = caches.get(replica.id());
+    if (cache == null || cache.mark != mark) {
+      cache = new ScanCache(mark, gateway.lane(), replica, store, memory, cache);
+      caches.put(replica.id(), cache);
+    }
+    return cache;
+  }
+
+  private void tidy() {
+    if (idle.passed()) {
+      caches.values().forEach(ScanCache::forgetEarlier);
+      caches.values().stream().filter(cache -> !cache.isCurrent()).forEach(ScanCache::close);
+      caches.values().removeIf(cache -> !cache.isCurrent());
+    }
   }
 
   private Names names(Replica replica, NamesRequest request) {

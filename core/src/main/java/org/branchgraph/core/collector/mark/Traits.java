@@ -11,5 +11,10 @@ final class Traits {
   /** An earlier sweep left a flag on it. */
   static final int FLAGGED = 4;
 
+  /** This and the next stay in a {@link Segment}, and are not sent. */
+  static final int DELETED = 8;
+
+  static final int KEPT = 16;
+
   private Traits() {}
 }

@@ -11,7 +11,10 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.Freshness;
+import org.branchgraph.core.shard.ReadRequest;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.InheritedRead;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
@@ -20,8 +23,8 @@ import org.branchgraph.core.view.View;
  * the index of the span.
  */
 public final class Reading {
-  /** Shards read on the lanes that serve commits, so one request must not take long. */
-  public static final int SPANS_AT_ONCE = 250;
+  /** A shard's reply has room for the records of about this many small entities. */
+  public static final int SPANS_AT_ONCE = 1000;
 
   private static final long CALL_MILLIS = 15_000;
 
@@ -41,11 +44,17 @@ public final class Reading {
   /** As the other, but it asks before it goes on with a span that did not end in its last page. */
   public void live(
       View view, List<Span> spans, ObjIntConsumer<Version> visitor, IntPredicate goOn) {
-    read(
-        spans,
-        visitor,
-        goOn,
-        (some, deadline) -> gateway.reader().read(view, some, 0, false, deadline));
+    read(spans, visitor, goOn, (some, deadline) -> atLeaders(view, some, deadline));
+  }
+
+  /** A leader keeps the rows, so one seek serves this read, the next, and the commit's check. */
+  private List<Page> atLeaders(View view, List<Span> spans, Deadline deadline) {
+    if (view.top().pinned()) {
+      return gateway.reader().read(view, spans, 0, false, deadline);
+    }
+    InheritedRead below = gateway.reader().inherited(view.inherited(), spans, 0, false, deadline);
+    ReadRequest own = view.top().request(spans, 0, false).setFreshness(Freshness.LATEST).build();
+    return below.under(gateway.reader().readLayer(own, deadline).getPagesList());
   }
 
   /** The live records below the view's own layer. */

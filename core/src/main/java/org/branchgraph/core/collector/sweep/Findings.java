@@ -90,6 +90,7 @@ final class Findings {
 
   /** Reads whether their incoming links are flagged, and nothing else: they may be hubs. */
   void readFlagsOf(List<Candidate> targets) {
+    targets.forEach(target -> target.sourcesCondemnedAt = 0);
     branch
         .reading()
         .live(

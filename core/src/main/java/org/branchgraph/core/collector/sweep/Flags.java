@@ -9,13 +9,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Parallel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +29,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flags {
   private static final int PER_COMMIT = 1000;
+  private static final int COMMITS_AT_ONCE = 4;
 
   private final BranchAccess branch;
 
   /** The hashes of the flags of deferred garbage, which stay for a later pass. */
   private final LongSet standing = new LongOpenHashSet();
 
-  Flags(BranchAccess branch) {
+  private final Set<ByteString> onTargets = new LinkedHashSet<>();
+  private final long waitingMax;
+
+  Flags(BranchAccess branch, long waitingMax) {
+    this.waitingMax = waitingMax;
     this.branch = branch;
   }
 
@@ -40,38 +48,62 @@ final class Flags {
    * Flags the entities and their links' targets. A flag that is there already keeps its stamp, so
    * transactions that overlap one another without end cannot defer the garbage without end.
    */
-  void condemn(Findings findings, List<Candidate> doomed) {
-    findings.readFlagsOf(Findings.outsideTargets(doomed));
+  void condemn(List<Candidate> doomed) {
+    // Not in the survey's snapshot: the round before may have set or lifted these since.
+    new Findings(branch, branch.latest())
+        .readFlagsOf(targetsOf(doomed).filter(each -> !each.isDoomed()).distinct().toList());
     flagEntities(doomed);
     flagTargets(targetsOf(doomed));
   }
 
   void flagEntities(List<Candidate> doomed) {
     List<Candidate> unflagged = doomed.stream().filter(each -> each.condemnedAt == 0).toList();
-    for (List<Candidate> some : Lists.partition(unflagged, PER_COMMIT)) {
-      List<ByteString> headers = Lists.transform(some, each -> Keys.header(each.id));
-      long stamp = rewrite(headers, header -> flag(Keys.condemned(Keys.entity(header.getKey()))));
-      some.forEach(each -> each.condemnedAt = stamp);
-    }
+    inCommits(
+        unflagged,
+        some -> {
+          List<ByteString> headers = Lists.transform(some, each -> Keys.header(each.id));
+          long stamp =
+              rewrite(headers, header -> flag(Keys.condemned(Keys.entity(header.getKey()))));
+          some.forEach(each -> each.condemnedAt = stamp);
+        });
   }
 
   /** Flags their incoming links. */
   void flagTargets(Stream<Candidate> all) {
     List<Candidate> targets = all.filter(each -> each.sourcesCondemnedAt == 0).distinct().toList();
-    for (List<Candidate> some : Lists.partition(targets, PER_COMMIT)) {
-      long stamp =
-          branch.write(Lists.transform(some, each -> flag(Keys.sourcesCondemned(each.id))));
-      some.forEach(each -> each.sourcesCondemnedAt = stamp);
-    }
+    inCommits(
+        targets,
+        some -> {
+          long stamp =
+              branch.write(Lists.transform(some, each -> flag(Keys.sourcesCondemned(each.id))));
+          some.forEach(each -> each.sourcesCondemnedAt = stamp);
+        });
   }
 
   void leaveStanding(List<Candidate> deferred) {
     flagsFor(deferred).forEach(key -> standing.add(hash(key)));
   }
 
-  /** Lifts what is left of the flags that condemning these entities took. */
+  /**
+   * Lifts what is left of the flags that condemning these entities took. Those of their targets
+   * wait for {@link #finish} while there is room, since the next round may need them again.
+   */
   void liftFor(List<Candidate> condemned) {
-    lift(List.copyOf(flagsFor(condemned)));
+    List<ByteString> onEntities = new ArrayList<>();
+    flagsFor(condemned)
+        .forEach(key -> (Keys.part(key) == Part.CONDEMNED ? onEntities : onTargets).add(key));
+    lift(onEntities);
+    if (onTargets.size() > waitingMax) {
+      finish();
+    }
+  }
+
+  /** The targets' flags share their keys with nothing, so they need not be read. */
+  void finish() {
+    List<ByteString> keys =
+        onTargets.stream().filter(key -> !standing.contains(hash(key))).toList();
+    onTargets.clear();
+    inCommits(keys, some -> branch.write(Lists.transform(some, Records::tombstone)));
   }
 
   /** Lifts both kinds of flag from the entities. */
@@ -84,12 +116,19 @@ final class Flags {
 
   private void lift(List<ByteString> flags) {
     List<ByteString> keys = flags.stream().filter(key -> !standing.contains(hash(key))).toList();
-    for (List<ByteString> some : Lists.partition(keys, PER_COMMIT)) {
-      rewrite(
-          some,
-          flag ->
-              flag.getValue().equals(Condemned.FLAGGED) ? Records.tombstone(flag.getKey()) : null);
-    }
+    inCommits(
+        keys,
+        some ->
+            rewrite(
+                some,
+                flag ->
+                    flag.getValue().equals(Condemned.FLAGGED)
+                        ? Records.tombstone(flag.getKey())
+                        : null));
+  }
+
+  private <T> void inCommits(List<T> all, Consumer<List<T>> commit) {
+    Parallel.forEach(branch.lane(), Lists.partition(all, PER_COMMIT), COMMITS_AT_ONCE, commit);
   }
 
   /** Writes what the function makes of each of the records that exists. */

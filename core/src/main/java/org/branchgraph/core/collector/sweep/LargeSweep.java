@@ -4,9 +4,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -16,8 +18,10 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.StagedCommit;
 import org.branchgraph.core.view.View;
 
@@ -26,7 +30,8 @@ import org.branchgraph.core.view.View;
  * and in one commit too. But it goes through the records a batch at a time, and stages that commit.
  */
 final class LargeSweep {
-  private static final int BATCHES_AT_ONCE = 3;
+  private static final int BATCHES_AT_ONCE = 4;
+  private static final int TARGET_LOTS_AT_ONCE = 4;
   private static final int TARGETS_AT_ONCE = 1000;
 
   private final BranchAccess branch;
@@ -59,7 +64,7 @@ final class LargeSweep {
                   });
           findings.stream(
               batch, (version, index) -> targets.note(batch.get(index), version.getKey()));
-          targets.flush();
+          targets.finish();
           flags.flagEntities(batch);
           batch.forEach(each -> flaggedSince = Math.max(flaggedSince, each.condemnedAt));
         });
@@ -131,7 +136,7 @@ final class LargeSweep {
           targets.note(batch.get(index), key);
           Deletion.remove(key, survey::isDoomed, writes);
         });
-    targets.flush();
+    targets.finish();
     Youth.spare(branch, view, batch, old);
     batch.stream()
         .filter(each -> !each.isDoomed() || each.flaggedSince() > fenced)
@@ -165,6 +170,7 @@ final class LargeSweep {
     private final BiConsumer<List<Candidate>, List<Candidate>> visitor;
     private final List<String> ids = new ArrayList<>();
     private final List<Candidate> sources = new ArrayList<>();
+    private final Deque<Promise<Done>> visits = new ArrayDeque<>();
 
     Targets(View view, BiConsumer<List<Candidate>, List<Candidate>> visitor) {
       this.view = view;
@@ -185,13 +191,28 @@ final class LargeSweep {
       }
     }
 
-    void flush() {
-      Findings findings = new Findings(branch, view);
-      List<Candidate> targets = ids.stream().map(findings::candidate).toList();
-      findings.readFlagsOf(List.copyOf(findings.candidates()));
-      visitor.accept(targets, sources);
+    void finish() {
+      flush();
+      Promise.awaitAll(List.copyOf(visits));
+    }
+
+    /** Several lots are under way at once, or a hub would take two round trips for each. */
+    private void flush() {
+      List<String> lot = List.copyOf(ids);
+      List<Candidate> theirSources = List.copyOf(sources);
       ids.clear();
       sources.clear();
+      if (visits.size() == TARGET_LOTS_AT_ONCE) {
+        visits.remove().await();
+      }
+      visits.add(branch.lane().start(() -> visit(lot, theirSources)));
+    }
+
+    private void visit(List<String> lot, List<Candidate> theirSources) {
+      Findings findings = new Findings(branch, view);
+      List<Candidate> targets = lot.stream().map(findings::candidate).toList();
+      findings.readFlagsOf(List.copyOf(findings.candidates()));
+      visitor.accept(targets, theirSources);
     }
   }
 }

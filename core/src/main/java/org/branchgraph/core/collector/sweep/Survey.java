@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * components that they lie in. On a fork these take in inherited entities, which it never wrote to.
  */
 final class Survey {
+  /** A guess, by which a batch is kept within a small budget. */
+  private static final int RECORDS_PER_ENTITY = 8;
+
   private final Findings findings;
   private final UnaryOperator<List<String>> unmarkedOf;
 
@@ -44,14 +47,15 @@ final class Survey {
    * until then they fill every batch, and a long chain does not cost a round trip for each link.
    */
   List<Component> explore(Iterator<String> seeds, long seededRecords, long recordsMax) {
+    long size = Math.clamp(recordsMax / RECORDS_PER_ENTITY, 1, Reading.SPANS_AT_ONCE);
     while (findings.records() < recordsMax) {
       Set<Candidate> batch = new LinkedHashSet<>();
-      fill(batch, upstream::poll);
+      fill(batch, size, upstream::poll);
       if (batch.isEmpty()) {
-        fill(batch, downstream::poll);
+        fill(batch, size, downstream::poll);
       }
       if (findings.records() < seededRecords) {
-        fill(batch, () -> seeds.hasNext() ? findings.candidate(seeds.next()) : null);
+        fill(batch, size, () -> seeds.hasNext() ? findings.candidate(seeds.next()) : null);
       }
       if (batch.isEmpty()) {
         break;
@@ -63,8 +67,8 @@ final class Survey {
     return Component.among(findings.candidates());
   }
 
-  private static void fill(Set<Candidate> batch, Supplier<@Nullable Candidate> queue) {
-    while (batch.size() < Reading.SPANS_AT_ONCE) {
+  private static void fill(Set<Candidate> batch, long size, Supplier<@Nullable Candidate> queue) {
+    while (batch.size() < size) {
       Candidate next = queue.get();
       if (next == null) {
         return;

@@ -19,13 +19,14 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.Gateway;
 
 /** One pass's sweep of one branch, in rounds of bounded size. */
 public final class Sweep {
   private static final int RECORDS_PER_COMMIT = 1000;
   private static final int ROUND_RECORDS_MAX = 200_000;
-  private static final int COMMITS_AT_ONCE = 3;
+  private static final int COMMITS_AT_ONCE = 8;
   private static final int SMALL_SURVEYS_IN_MEMORY = 64;
 
   /**
@@ -60,6 +61,9 @@ public final class Sweep {
   private boolean metEndlessCycle;
 
   /** The hashes of garbage that a round has dealt with; no later one starts from it. */
+  private final LongSet surveyed = new LongOpenHashSet();
+
+  /** The hashes of the garbage that was counted as deferred. */
   private final LongSet counted = new LongOpenHashSet();
 
   /** Its flags are too many to tell from those that should be lifted. */
@@ -82,35 +86,62 @@ public final class Sweep {
     this.removals = removals;
     this.terms = terms;
     pass = terms.pass();
-    flags = new Flags(this.branch);
+    flags = new Flags(this.branch, terms.recordsMax() / 2);
   }
 
   public void run() {
-    Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !counted.contains(hash(id)));
+    Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !surveyed.contains(hash(id)));
     while (seeds.hasNext()) {
-      Survey survey = new Survey(branch, advice::unmarkedOf);
+      Survey survey = newSurvey();
       long small = terms.recordsMax() / SMALL_SURVEYS_IN_MEMORY;
       List<Component> components = survey.explore(seeds, small, small);
       if (!seeds.hasNext() && tooLarge(survey, components).isEmpty()) {
         sweep(survey.findings(), components);
       } else {
-        terms.largeRounds().pass(() -> largeRound(survey, seeds));
+        terms.largeRounds().pass(() -> largeRounds(survey, seeds));
       }
     }
+    flags.finish();
     if (!deferredLarge) {
       Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
           .forEachRemaining(flags::liftFrom);
     }
   }
 
-  /** Sweeps the components that fit in a commit, and then the others. */
-  private Done largeRound(Survey survey, Iterator<String> seeds) {
-    long recordsMax = Math.min(terms.recordsMax(), ROUND_RECORDS_MAX);
-    List<Component> components = survey.explore(seeds, recordsMax / 4, recordsMax);
-    List<String> large = tooLarge(survey, components);
-    sweep(survey.findings(), components.stream().filter(Sweep::fitsCommit).toList());
-    slice(large);
-    return Done.DONE;
+  /**
+   * Takes all the seeds that are left. A round sweeps the components that fit in a commit, while
+   * the next is surveyed, and then the others.
+   */
+  private Done largeRounds(Survey first, Iterator<String> seeds) {
+    long recordsMax = Math.min(terms.recordsMax() / 2, ROUND_RECORDS_MAX);
+    Promise<Done> sweeping = Promise.of(Done.DONE);
+    try {
+      for (Survey survey = first; survey != null; survey = seeds.hasNext() ? newSurvey() : null) {
+        List<Component> components = survey.explore(seeds, recordsMax / 4, recordsMax);
+        List<String> large = tooLarge(survey, components);
+        List<Component> small = components.stream().filter(Sweep::fitsCommit).toList();
+        Component.membersOf(small).forEach(member -> passOver(member.id));
+        Findings findings = survey.findings();
+        sweeping.await();
+        sweeping = branch.lane().start(() -> sweep(findings, small));
+        if (!large.isEmpty()) {
+          sweeping.await();
+          slice(large);
+        }
+      }
+      return sweeping.await();
+    } finally {
+      sweeping.settle();
+    }
+  }
+
+  private Survey newSurvey() {
+    return new Survey(branch, advice::unmarkedOf);
+  }
+
+  private void passOver(String id) {
+    surveyed.add(hash(id));
+    advice.passOver(id);
   }
 
   private static boolean fitsCommit(Component component) {
@@ -147,7 +178,7 @@ public final class Sweep {
       boolean anyDoomed = !survey.doomed().isEmpty();
       boolean removed = anyDoomed && sweep(survey);
       if (next == null || (!removed && (anyDoomed || survey.sourceLeftOut() == null))) {
-        survey.members().forEach(id -> counted.add(hash(id)));
+        survey.members().forEach(this::passOver);
         return;
       } else if (removed) {
         landmark = null;
@@ -199,15 +230,15 @@ public final class Sweep {
                 member, branch.name(), terms.largeBytes() >> 20, "give the nodes larger heaps"));
   }
 
-  private void sweep(Findings findings, List<Component> surveyed) {
-    List<Candidate> members = Component.membersOf(surveyed);
+  private void sweep(Findings findings, List<Component> found) {
+    List<Candidate> members = Component.membersOf(found);
     Findings.spareLinked(members);
     List<Component> components = Component.among(members);
     List<Candidate> doomed = Component.membersOf(components);
     if (doomed.isEmpty()) {
       return;
     }
-    flags.condemn(findings, doomed);
+    flags.condemn(doomed);
     long fenced =
         fence.applyAsLong(
             components.stream().mapToLong(Component::flaggedSince).max().orElseThrow());

@@ -1,0 +1,207 @@
+package org.branchgraph.core.collector.mark;
+
+import static org.branchgraph.core.collector.scan.Walk.ID_OFFSET;
+
+import org.branchgraph.core.collector.mark.Segment.Past;
+import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.shard.StoredValues;
+
+/**
+ * Reads one {@link Segment} from the store. It looks at a record's newest version only, unless that
+ * is a tombstone, and passes over incoming links: each has its twin at the source.
+ */
+final class SegmentReader {
+  static final int STEPS_MAX = 30_000;
+
+  /** Of a link with a longer history, only what the present forks see is taken. */
+  private static final int VERSIONS_MAX = 16;
+
+  private final Walk walk;
+  private final Lineage lineage;
+  private final int layer;
+  private final int stepsBefore;
+  private final Segment.Builder segment = new Segment.Builder();
+  private final boolean layerIsLive;
+  private boolean reusable;
+  private boolean endsInEntity;
+
+  // Of the entity under the cursor.
+  private long entity;
+  private int traits;
+  private long newest;
+  private long sweptAt;
+
+  SegmentReader(Walk walk, Lineage lineage, int layer) {
+    this.walk = walk;
+    this.lineage = lineage;
+    this.layer = layer;
+    stepsBefore = walk.steps();
+    layerIsLive = lineage.isLive(layer);
+    // A mirror's writes are in no journal.
+    reusable = lineage.isSwept(layer);
+  }
+
+  /** Whether a later mark can use what was read. */
+  boolean isReusable() {
+    return reusable && !endsInEntity;
+  }
+
+  /** An entity with very many links goes on in the next page, as a second vertex. */
+  boolean endsInEntity() {
+    return endsInEntity;
+  }
+
+  /** The range, or as much of it as is a page's work. */
+  Segment read(long from, long to) {
+    return segment.build(from, readRange(from, to), lineage.createdIn(layer));
+  }
+
+  /** As the other, for an earlier segment's range, of which only these positions have changed. */
+  Segment update(Segment earlier, long[] changed) {
+    int copied = 0;
+    for (long position : changed) {
+      int offset = earlier.find(copied, position);
+      segment.copy(earlier, copied, offset);
+      long reached = isSpent(1) ? position : readRange(position, position + 1);
+      if (reached == position || endsInEntity) {
+        return segment.build(earlier.from, reached, earlier.createdIn);
+      }
+      copied = earlier.find(offset, reached);
+    }
+    segment.copy(earlier, copied, earlier.size());
+    return segment.build(earlier.from, earlier.to, earlier.createdIn);
+  }
+
+  /** Returns the first position that it has not begun. */
+  private long readRange(long from, long to) {
+    walk.skipTo(from);
+    for (long last = from; walk.valid() && walk.position() < to; ) {
+      if (walk.position() > last && isSpent(1)) {
+        return walk.position();
+      }
+      last = walk.position();
+      readEntity();
+      if (endsInEntity) {
+        return last + 1;
+      }
+    }
+    return to;
+  }
+
+  private boolean isSpent(int times) {
+    return walk.steps() - stepsBefore >= times * STEPS_MAX;
+  }
+
+  private void readEntity() {
+    byte[] first = walk.key();
+    entity = Fingerprints.of(first, ID_OFFSET, Walk.textLength(first, ID_OFFSET));
+    traits = 0;
+    newest = 0;
+    sweptAt = 0;
+    do {
+      readRecord();
+    } while (walk.isInEntityOf(first) && (!isSpent(2) || walk.part() != Part.OUT));
+    endsInEntity = walk.isInEntityOf(first);
+    if (traits != 0) {
+      // The commit that swept the entity is the one commit that is no user's.
+      segment.endEntity(entity, newest == sweptAt ? Segment.NEVER : newest, traits);
+    }
+  }
+
+  private void readRecord() {
+    Part part = walk.part();
+    if (part.isCollectors()) {
+      readFlag(part);
+      return;
+    }
+    traits |= Traits.WRITTEN;
+    if (part == Part.IN) {
+      walk.skipPart();
+      return;
+    }
+    newest = Math.max(newest, walk.stamp());
+    switch (part) {
+      case HEADER -> readHeader();
+      case PROP -> readProp();
+      case OUT -> readLink();
+      default -> walk.skipRecord();
+    }
+  }
+
+  private void readFlag(Part part) {
+    byte[] value = walk.value();
+    if (part != Part.PARDON && StoredValues.isLive(value)) {
+      if (StoredValues.value(value).equals(Condemned.SWEPT)) {
+        sweptAt = walk.stamp();
+      } else {
+        traits |= Traits.FLAGGED;
+      }
+    }
+    walk.skipRecord();
+  }
+
+  private void readHeader() {
+    byte[] first = walk.key();
+    for (; walk.isInRecordOf(first); walk.next()) {
+      if (StoredValues.isLive(walk.value())) {
+        traits |= Traits.CREATED;
+        walk.skipRecord();
+        return;
+      }
+      traits |= Traits.DELETED;
+    }
+  }
+
+  /** Forks inherit an entity's being kept, and give it up, as they would a link from nowhere. */
+  private void readProp() {
+    byte[] key = walk.key();
+    if (Walk.textLength(key, Walk.partOffset(key) + 3) > 0) {
+      walk.skipRecord();
+    } else if (layerIsLive && StoredValues.isLive(walk.value())) {
+      traits |= Traits.KEPT;
+      walk.skipRecord();
+    } else {
+      readPast(Past.KEPT, entity);
+    }
+  }
+
+  private void readLink() {
+    byte[] key = walk.key();
+    int type = Walk.partOffset(key) + 3;
+    int targetId = type + Walk.textLength(key, type) + 2;
+    long target = Fingerprints.of(key, targetId, Walk.textLength(key, targetId));
+    if (layerIsLive && StoredValues.isLive(walk.value())) {
+      segment.addTarget(target);
+      walk.skipRecord();
+    } else {
+      readPast(Past.LINKED, target);
+    }
+  }
+
+  /** A fork may yet be taken at any stamp within retention, and see any of these versions. */
+  private void readPast(Past kind, long target) {
+    byte[] first = walk.key();
+    long link = Keys.wideHash(first, Long.BYTES, first.length - Long.BYTES - Keys.STAMP_BYTES);
+    if (!StoredValues.isLive(walk.value())) {
+      Past end = walk.stamp() == sweptAt ? Past.SWEPT : Past.REMOVED;
+      segment.addPast(end, link, target, walk.stamp(), 0);
+    }
+    long until = Long.MAX_VALUE;
+    for (int versions = 1; walk.isInRecordOf(first); walk.next(), versions++) {
+      reusable &= versions <= VERSIONS_MAX;
+      if (!reusable && lineage.forks(layer, 0, until).isEmpty()) {
+        walk.skipRecord();
+        return;
+      }
+      long from = walk.stamp();
+      if (StoredValues.isLive(walk.value())
+          && (reusable || !lineage.forks(layer, from, until).isEmpty())) {
+        segment.addPast(kind, link, target, from, until);
+      }
+      until = from;
+    }
+  }
+}
