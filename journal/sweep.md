@@ -68,3 +68,31 @@ Eight bugs were planted one at a time, and the simulation's named tests caught e
 ignored, no check of youth, no sparing downstream, no validation at the commit (6 of 40 seeds of the
 race), old flags trusted, and a tombstone dropped over a held version or over an inherited record. The
 random test, with faults, real passes and lossy marks side by side, passed 400 seeds.
+
+## Half a million entities
+
+`./branchgraph probe sweep`: three nodes on five cores, chains of 8 entities with two links each to live ones, and 16 clients
+that commit to `main`. Their p99 without a sweep is 11 to 14 ms. Each row is one run, all but the last with a CPU profiler attached, and a fifth to a quarter of
+the CPU goes to the compiler. The rest of the node changed between the rows too; the first has the former Raft library.
+
+| Version | Pass | Commits: 99%, slowest |
+| --- | --- | --- |
+| Before | 117 s | 1,763 and 2,689 ms |
+| Fewer seeks, and steps that overlap | 52 s | 771 and 1,281 ms |
+| Pruning no longer looks up what it removes | 42 s | 65 and 136 ms |
+| The same again, without the profiler | 49 s | 58 and 98 ms |
+
+I counted about 17 seeks for each entity. Reads went to the nearest replica, which keeps no rows for long requests, and the
+leader then loaded the same rows to check the commit. They now go to the leader, so one seek serves the survey, the judgement and both checks.
+Seven seeds in eight had gone with an earlier component, and were still named and read. A target's flag now stays from one round to the next.
+The rules of the deleting commit did not change.
+
+Two guesses were wrong.
+
+- **The sweep stalls the commits.** It was pruning. An entity with 62,000 links had just been deleted. For each tombstone that was pruned,
+  the leader looked for an older version, and each look walked all buffered changes to that entity: 7.5 s on one lane.
+- **A survey can run beside the round before it as it is.** It read its targets' flags while that round had them set, so it set none, and the
+  deleting commit rightly spared two thirds of the garbage. They are now read just before they are needed.
+
+Garbage that needs a staged commit is still slower, since each step reads all of it again. In one run each, `probe ring` took 67 s, with commits at
+161 and 316 ms, and `probe hub` 19 s, with 85 and 138 ms.
