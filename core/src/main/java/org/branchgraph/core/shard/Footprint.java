@@ -67,6 +67,13 @@ final class Footprint {
     return footprint;
   }
 
+  /** Links to the entity are left out, so that no reader holds up those who link to a hub. */
+  static Footprint ofLease(int layer, Span span) {
+    Footprint footprint = new Footprint(layer, false);
+    footprint.add(Keys.position(layer, span.getFrom()), Spans.parts(span) & ~Side.INCOMING.parts());
+    return footprint;
+  }
+
   static Footprint of(CommitRequest request) {
     int layer = request.getLayer();
     Footprint footprint = new Footprint(layer, request.getStage() != 0);
@@ -127,7 +134,20 @@ final class Footprint {
             .anyMatch(each -> other.writeOf(each.getKey()) != null);
   }
 
-  boolean touchesPropsAt(long position) {
+  /** Whether the one that goes first could keep the other waiting there. */
+  boolean competesWith(Footprint other, long position) {
+    return readsWritesOf(other, position)
+        || other.readsWritesOf(this, position)
+        || ((hasOperations() || other.hasOperations())
+            && touchesPropsAt(position)
+            && other.touchesPropsAt(position));
+  }
+
+  boolean readsAllOf(Footprint other, long position) {
+    return (other.parts.get(position) & ~parts.get(position) & ALL_PARTS) == 0;
+  }
+
+  private boolean touchesPropsAt(long position) {
     return (parts.get(position) & PROP_WRITTEN) != 0 || operationsByPosition.containsKey(position);
   }
 
@@ -157,11 +177,6 @@ final class Footprint {
 
   boolean writesAt(long position) {
     return parts.get(position) > ALL_PARTS;
-  }
-
-  /** Whether it writes any of these parts there. Links to the entity do not count. */
-  boolean writesOwnedAt(long position, int among) {
-    return (parts.get(position) >>> WRITE_SHIFT & among & ~Side.INCOMING.parts()) != 0;
   }
 
   boolean readsWritesOf(Footprint other, long position) {

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -42,11 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final long LOCK_WAIT_MILLIS = 2000;
 
-  /** How long a prepare may wait for an older one, which may in turn be waiting for it. */
-  private static final long GRACE_MILLIS = 25;
-
   final Proposer proposer;
-  final Reservations reservations;
+  final LockManager lockManager;
 
   private final Replica replica;
   private final ShardState state;
@@ -69,7 +65,7 @@ final class Leader {
     this.proposer = proposer;
     state = replica.state;
     locks = replica.locks;
-    reservations = new Reservations(replica.lane);
+    lockManager = new LockManager(replica.lane, locks, proposer);
   }
 
   /** Commits or prepares. Any failure but {@code NO_REPLY} means that it never will. */
@@ -77,12 +73,12 @@ final class Leader {
     Footprint footprint = Footprint.of(request);
     boolean closes = request.getStage() != 0 && closing.add(request.getLayer());
     try {
-      admit(request, footprint, closes);
+      Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
+      lockManager.admit(request, footprint, patience, () -> obstacle(request, footprint, closes));
     } finally {
       if (closes) {
         closing.remove(request.getLayer());
       }
-      reservations.release(footprint, request.getClaim());
     }
     if (footprint.hasOperations()) {
       return evaluate(request, footprint);
@@ -132,61 +128,26 @@ final class Leader {
     return stamp;
   }
 
-  /** Returns when its reads hold, and nothing pending could change that or its checks. */
-  private void admit(CommitRequest request, Footprint footprint, boolean closes) {
-    Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
-    for (boolean first = true; ; first = false) {
-      awaitSplit();
-      replica.requireHolds(footprint);
-      replica.requireLive(request.getLayer());
-      LayerHolds.requireWritable(state.layer(request.getLayer()));
-      if (!closes && closing.contains(request.getLayer())) {
-        throw LOCKED.because("a large commit is ahead of this one");
-      } else if (closes && abandoned.contains(request.getStage())) {
-        throw CONFLICT.because("the commit was given up");
-      } else if (closes) {
-        state.stages.requireOpen(request.getStage(), proposer.now());
-      }
-      requireWelcome(request);
-      validateReads(request);
-      // Only now: a doomed commit that waited here would hold up others with its own turns.
-      Promise<Done> turn = first ? reservations.obstacle(footprint, request) : null;
-      if (turn != null) {
-        turn.await();
-        continue;
-      }
-      Locks.Hold obstacle = locks.clashing(footprint, unused -> true);
-      if (obstacle == null && footprint.hasOperations()) {
-        obstacle = new Escrow(replica, request).obstacle();
-      }
-      if (obstacle == null) {
-        return;
-      }
-      if (mustYield(request, footprint, obstacle)) {
-        if (!reservations.hasTurn(footprint, request.getClaim())) {
-          throw LOCKED.because("an older transaction holds a lock");
-        }
-        // The turn came before the older one's decision, which is most likely on its way.
-        patience = patience.within(GRACE_MILLIS);
-      }
-      obstacle.hasWaiter = true;
-      obstacle.contested |= footprint.hasOperations() || obstacle.footprint.hasOperations();
-      if (!proposer.awaitEasing(obstacle, patience)) {
-        throw LOCKED.because("timed out waiting for a lock");
-      }
+  /** Throws unless its reads hold. Null if nothing pending could change that, or its checks. */
+  private Locks.@Nullable Hold obstacle(
+      CommitRequest request, Footprint footprint, boolean closes) {
+    awaitSplit();
+    replica.requireHolds(footprint);
+    replica.requireLive(request.getLayer());
+    LayerHolds.requireWritable(state.layer(request.getLayer()));
+    if (!closes && closing.contains(request.getLayer())) {
+      throw LOCKED.because("a large commit is ahead of this one");
+    } else if (closes && abandoned.contains(request.getStage())) {
+      throw CONFLICT.because("the commit was given up");
+    } else if (closes) {
+      state.stages.requireOpen(request.getStage(), proposer.now());
     }
-  }
-
-  /** A prepare waits long only for younger or decided ones, so no two wait for each other. */
-  private boolean mustYield(CommitRequest request, Footprint footprint, Locks.Hold obstacle) {
-    Claim mine = request.getClaim();
-    Predicate<Locks.Hold> isAhead =
-        hold ->
-            hold.claim != null
-                && hold.guardsReads()
-                && (hold.isDeferred() || Claims.OLDEST_FIRST.compare(hold.claim, mine) < 0);
-    return request.getParticipantsCount() > 0
-        && (isAhead.test(obstacle) || locks.clashing(footprint, isAhead) != null);
+    requireWelcome(request);
+    validateReads(request);
+    Locks.Hold clash = locks.clashing(footprint, hold -> !hold.isLeaseOf(request.getClaim()));
+    return clash == null && footprint.hasOperations()
+        ? new Escrow(replica, request).obstacle()
+        : clash;
   }
 
   private void requireWelcome(CommitRequest request) {
@@ -289,10 +250,7 @@ final class Leader {
     while (hold.guardsReads()
         && state.layer(request.getLayer()).getLife() != LayerState.Life.DROPPED) {
       requireLeading();
-      if (hold.committedAt == 0) {
-        hold.committedAt = stamp;
-        hold.defer();
-      }
+      hold.committedAt = stamp;
       Escrow escrow = new Escrow(replica, request);
       Locks.Hold earlier = escrow.addingBefore(stamp);
       if (earlier == null) {

@@ -15,23 +15,21 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
-/** The commits of a replica that have a stamp but are not in the store yet: logged, or prepared. */
+/**
+ * A replica's lock table. It has the commits that have a stamp but are not in the store yet,
+ * whether logged or prepared, and on a leader the leases of strong readers.
+ */
 final class Locks {
-  /** One commit's locks. */
+  /** One commit's locks, or one lease. */
   static final class Hold {
     final Footprint footprint;
     final long stamp;
 
-    /** Present for a prepare, which may be waiting for other shards. */
+    /** Present for a prepare or a lease, whose owner may be waiting for other shards. */
     final @Nullable Claim claim;
 
+    final boolean isLease;
     final Promise<Done> released = new Promise<>();
-
-    /** Some commit waits until this one is {@link #eased}. */
-    boolean hasWaiter;
-
-    /** That commit waits over a condition or an add, so newcomers to these props wait behind it. */
-    boolean contested;
 
     /** The commit's own stamp, once this leader knows it; else 0. */
     long committedAt;
@@ -42,7 +40,8 @@ final class Locks {
     /** For a prepare: ends when this leader learns its decision, or else with the release. */
     private Promise<Done> decided;
 
-    private Hold(Footprint footprint, long stamp, @Nullable Claim claim) {
+    private Hold(Footprint footprint, long stamp, @Nullable Claim claim, boolean isLease) {
+      this.isLease = isLease;
       this.footprint = footprint;
       this.stamp = stamp;
       this.claim = claim;
@@ -68,17 +67,12 @@ final class Locks {
       return guardsReads() && committedAt != 0;
     }
 
-    /** Wakes the waiters, since those that are prepares must not wait for it any longer. */
-    void defer() {
-      Promise<Done> before = decided;
-      decided = new Promise<>();
-      before.complete(Done.DONE);
+    boolean isLeaseOf(Claim owner) {
+      return isLease && claim != null && claim.getOwner() == owner.getOwner();
     }
 
     /** The leader must stamp above the decision from now on. */
     void decide() {
-      hasWaiter &= decided.isDone();
-      contested &= hasWaiter;
       decided.complete(Done.DONE);
     }
   }
@@ -87,11 +81,21 @@ final class Locks {
   private final Set<Hold> all = new LinkedHashSet<>();
   private final List<Hold> scanning = new ArrayList<>();
   private final List<Hold> total = new ArrayList<>();
+  private int leases;
 
   Hold take(CommitRequest request, Footprint footprint, long stamp) {
-    Hold hold =
-        new Hold(footprint, stamp, request.getParticipantsCount() > 0 ? request.getClaim() : null);
+    Claim claim = request.getParticipantsCount() > 0 ? request.getClaim() : null;
+    return add(new Hold(footprint, stamp, claim, false));
+  }
+
+  Hold lease(Footprint read, Claim claim) {
+    return add(new Hold(read, Long.MAX_VALUE, claim, true));
+  }
+
+  private Hold add(Hold hold) {
+    Footprint footprint = hold.footprint;
     all.add(hold);
+    leases += hold.isLease ? 1 : 0;
     if (footprint.isTotal()) {
       total.add(hold);
     }
@@ -105,7 +109,10 @@ final class Locks {
   }
 
   void release(Hold hold) {
-    all.remove(hold);
+    if (!all.remove(hold)) {
+      return;
+    }
+    leases -= hold.isLease ? 1 : 0;
     scanning.remove(hold);
     total.remove(hold);
     for (LongIterator each = hold.footprint.positions().iterator(); each.hasNext(); ) {
@@ -124,7 +131,7 @@ final class Locks {
   void forgetDecisions() {
     for (Hold hold : all) {
       if (hold.claim != null) {
-        hold.defer();
+        hold.decided = hold.decided.isDone() ? new Promise<>() : hold.decided;
         hold.committedAt = 0;
         hold.sums = Map.of();
       }
@@ -134,7 +141,7 @@ final class Locks {
   /** A hold that passes the test and writes what the footprint reads, or guards what it writes. */
   @Nullable Hold clashing(Footprint footprint, Predicate<Hold> counts) {
     for (Hold hold : footprint.isTotal() ? all : total) {
-      if (footprint.sharesLayerWith(hold.footprint) && counts.test(hold)) {
+      if (!hold.isLease && footprint.sharesLayerWith(hold.footprint) && counts.test(hold)) {
         return hold;
       }
     }
@@ -144,7 +151,6 @@ final class Locks {
         boolean clashes =
             footprint.readsWritesOf(hold.footprint, position)
                 || (hold.claim != null && footprint.operatesOnWritesOf(hold.footprint, position))
-                || (hold.contested && footprint.touchesPropsAt(position))
                 || (hold.guardsReads()
                     && (hold.footprint.readsWritesOf(footprint, position)
                         || hold.footprint.operatesOnWritesOf(footprint, position)));
@@ -186,10 +192,17 @@ final class Locks {
   }
 
   @Nullable Hold anyPrepare() {
-    return all.stream().filter(hold -> hold.claim != null).findFirst().orElse(null);
+    return all.stream()
+        .filter(hold -> hold.claim != null && !hold.isLease)
+        .findFirst()
+        .orElse(null);
   }
 
-  boolean isEmpty() {
-    return all.isEmpty();
+  boolean hasLeases() {
+    return leases > 0;
+  }
+
+  boolean hasCommits() {
+    return all.size() > leases;
   }
 }

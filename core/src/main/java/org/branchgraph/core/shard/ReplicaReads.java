@@ -24,10 +24,10 @@ final class ReplicaReads {
   private static final int SPANS_PER_TURN = 16;
   private static final long SLOW_TURN_NANOS = 100_000;
   private static final long RECENTLY = 3 * Stamps.SECOND;
-  private static final int RESERVED_ENTITIES_MAX = 64;
+  private static final int LEASED_ENTITIES_MAX = 64;
 
   private final Replica replica;
-  private boolean tookTurn;
+  private boolean tookLease;
 
   ReplicaReads(Replica replica) {
     this.replica = replica;
@@ -48,18 +48,18 @@ final class ReplicaReads {
       settled = stamp;
     } else if (request.getFreshness() == Freshness.LATEST) {
       Leader leader = replica.requireLeader();
-      List<Span> turns = new ArrayList<>(0);
+      List<Span> leased = new ArrayList<>(0);
       if (request.getConfirm()) {
-        // With the turns taken first, the writes ahead can end while the lead is being proved.
-        takeTurns(leader, request, turns);
+        // With the leases taken first, the writes ahead can end while the lead is being proved.
+        takeLeases(leader, request, leased);
         replica.log().confirmLead().await();
       }
-      Contention contention = takeTurns(leader, request, turns);
-      if (contention != null) {
-        return ReadReply.newBuilder().setContention(contention).build();
+      Contention contended = takeLeases(leader, request, leased);
+      if (contended != null) {
+        return ReadReply.newBuilder().setContention(contended).build();
       }
-      tookTurn = !turns.isEmpty();
-      turns.forEach(span -> awaitWriters(leader, layer, span, request.getClaim()));
+      tookLease = !leased.isEmpty();
+      leased.forEach(span -> awaitWriters(leader, layer, span));
       settled = Math.max(stamp, latest(leader, layer));
       stamp = stamp == 0 || request.getForward() ? settled : stamp;
     }
@@ -90,7 +90,7 @@ final class ReplicaReads {
     return ReadReply.newBuilder()
         .setStamp(stamp)
         .addAllPages(pages)
-        .setTookTurn(tookTurn)
+        .setTookLease(tookLease)
         .setAhead(replica.aheadAt(stamp))
         .setNewest(scan.newest())
         .setHorizon(replica.horizon().getReads())
@@ -146,21 +146,27 @@ final class ReplicaReads {
     return leader.proposer.now();
   }
 
+  /** Waits for a lease, and returns a stamp to read at, or 0 if the time is up. */
   Stamped queue(TurnRequest request) {
     Leader leader = replica.requireLeader();
+    int layer = request.getLayer();
     Span span = request.getReads().getSpans(0);
-    long position = Keys.position(request.getLayer(), span.getFrom());
-    replica.requireHolds(position);
-    if (!leader.reservations.await(position, Spans.parts(span), request)) {
+    replica.requireHolds(Keys.position(layer, span.getFrom()));
+    Deadline patience = replica.lane.deadline(request.getWaitMillis());
+    if (!leader.lockManager.awaitLease(
+        Footprint.ofLease(layer, span), request.getClaim(), request.getHolding(), patience)) {
       return Stamped.getDefaultInstance();
     }
-    awaitWriters(leader, request.getLayer(), span, request.getClaim());
-    return Stamped.newBuilder().setStamp(latest(leader, request.getLayer())).build();
+    awaitWriters(leader, layer, span);
+    return Stamped.newBuilder().setStamp(latest(leader, layer)).build();
   }
 
-  /** Takes all the turns that the read needs, and adds their spans to the list, or takes none. */
-  private @Nullable Contention takeTurns(Leader leader, ReadRequest request, List<Span> wanted) {
-    if (!request.hasClaim() || request.getSpansCount() > RESERVED_ENTITIES_MAX) {
+  /**
+   * Takes all the leases that the read needs and adds their spans to the list, or else takes none
+   * and returns a span that it must queue for.
+   */
+  private @Nullable Contention takeLeases(Leader leader, ReadRequest request, List<Span> wanted) {
+    if (!request.hasClaim() || request.getSpansCount() > LEASED_ENTITIES_MAX) {
       return null;
     }
     int layer = request.getLayer();
@@ -171,51 +177,47 @@ final class ReplicaReads {
         long position = Keys.position(layer, span.getFrom());
         // Before any look at the cache, which must hold only this shard's rows.
         replica.requireHolds(position);
-        Claim holder = leader.reservations.holder(position);
-        if (holder != null && holder.getOwner() != claim.getOwner()) {
+        if (!leader.lockManager.isFree(Footprint.ofLease(layer, span), claim)) {
+          Locks.Hold lease = leader.lockManager.othersLease(Footprint.ofLease(layer, span), claim);
+          Claim holder = lease == null || lease.claim == null ? claim : lease.claim;
           return Contention.newBuilder().setSpan(span).setHolder(holder).build();
-        } else if (holder != null
-            || claim.getRetries() != 0
-            || isBusy(leader, layer, span, position)) {
+        } else if (claim.getRetries() != 0
+            || leader.lockManager.leaseOf(claim, position) != null
+            || isBusy(leader, layer, span)) {
           wanted.add(span);
         }
       }
     }
-    for (Span span : wanted) {
-      leader.reservations.take(Keys.position(layer, span.getFrom()), Spans.parts(span), claim);
-    }
+    wanted.forEach(span -> leader.lockManager.lease(Footprint.ofLease(layer, span), claim));
     return null;
   }
 
   /**
-   * Waits until all who write the span before this turn have their stamps: the prepares that write
-   * it, and the commits that wait behind others. Reading below them would be in vain.
+   * Waits until the prepares that write the span have their stamps. Reading below would be in vain.
    */
-  private void awaitWriters(Leader leader, int layer, Span span, Claim claim) {
-    long position = Keys.position(layer, span.getFrom());
-    int parts = Spans.parts(span);
-    Predicate<Locks.Hold> writes = hold -> hold.footprint.writesOwnedAt(position, parts);
-    Predicate<Locks.Hold> isAhead =
-        hold -> hold.hasWaiter || (hold.guardsReads() && writes.test(hold));
+  private void awaitWriters(Leader leader, int layer, Span span) {
     Deadline patience = replica.lane.deadline(WAIT_MILLIS);
-    Locks.Hold ahead = replica.locks.first(position, isAhead);
+    Locks.Hold ahead = writer(layer, span, Locks.Hold::guardsReads);
     while (ahead != null && leader.proposer.awaitEasing(ahead, patience)) {
-      ahead = replica.locks.first(position, isAhead);
+      ahead = writer(layer, span, Locks.Hold::guardsReads);
     }
-    if (replica.locks.first(position, writes) != null) {
+    if (writer(layer, span, unused -> true) != null) {
       leader.proposer.hurry();
     }
-    leader.reservations.renew(position, claim);
+  }
+
+  private Locks.@Nullable Hold writer(int layer, Span span, Predicate<Locks.Hold> counts) {
+    long position = Keys.position(layer, span.getFrom());
+    Footprint read = Footprint.ofLease(layer, span);
+    return replica.locks.first(
+        position, hold -> read.readsWritesOf(hold.footprint, position) && counts.test(hold));
   }
 
   /** An entity that was just written will probably be written again before the reader commits. */
-  private boolean isBusy(Leader leader, int layer, Span span, long position) {
-    int parts = Spans.parts(span);
-    if (replica.locks.first(position, hold -> hold.footprint.writesOwnedAt(position, parts))
-        != null) {
+  private boolean isBusy(Leader leader, int layer, Span span) {
+    if (writer(layer, span, unused -> true) != null) {
       return true;
-    }
-    if ((Spans.parts(span) & Side.STATE.parts()) == 0) {
+    } else if ((Spans.parts(span) & Side.STATE.parts()) == 0) {
       return false;
     }
     Rows.Present recent = replica.rows.read(layer, span, leader.proposer.now() - RECENTLY, 1);
@@ -237,7 +239,7 @@ final class ReplicaReads {
           continue;
         }
       }
-      if (replica.locks.isEmpty()) {
+      if (!replica.locks.hasCommits()) {
         return;
       }
       footprint = footprint == null ? Footprint.ofReads(layer, spans) : footprint;

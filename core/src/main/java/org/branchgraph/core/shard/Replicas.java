@@ -88,7 +88,7 @@ public final class Replicas {
         ShardCalls.RELEASE,
         (shard, release) -> {
           Footprint read = Footprint.ofReads(release.getLayer(), release.getReads().getSpansList());
-          get(shard).requireLeader().reservations.release(read, release.getClaim());
+          get(shard).requireLeader().lockManager.endLeases(read, release.getClaim());
           return Empty.getDefaultInstance();
         });
     rpc.serve(ShardCalls.QUEUE, (shard, request) -> new ReplicaReads(get(shard)).queue(request));

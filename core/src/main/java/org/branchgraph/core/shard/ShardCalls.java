@@ -36,7 +36,7 @@ public final class ShardCalls {
   public static final Method<Upkeep, ReplicaStatus> UPKEEP =
       new Method<>("shard.upkeep", Upkeep.parser(), ReplicaStatus.parser());
 
-  /** Waits for a turn, and for the writes before it. The stamp is above those. */
+  /** Waits for a lease, and for the writes before it. The stamp is above those. */
   public static final Method<TurnRequest, Stamped> QUEUE =
       new Method<>("shard.queue", TurnRequest.parser(), Stamped.parser());
 

@@ -36,7 +36,7 @@ final class StrongSnapshot implements Snapshot {
 
   private static final int RETRIES_BEFORE_BARRIER = 3;
 
-  /** Turns are only advice, so a read that keeps being turned back goes ahead without. */
+  /** Leases are only advice, so a read that keeps being turned back goes ahead without. */
   private static final int QUEUEINGS_MAX = 8;
 
   /** Beyond this many, every transaction cannot afford to ask all shards, or to depend on them. */
@@ -45,7 +45,7 @@ final class StrongSnapshot implements Snapshot {
   private final BranchReader layers;
   private final Gateway gateway;
   private final Claim claim;
-  private final Turns turns;
+  private final Leases leases;
   private final long after;
   private final boolean collector;
   private final Set<Span> read = new LinkedHashSet<>();
@@ -65,7 +65,7 @@ final class StrongSnapshot implements Snapshot {
     this.after = after;
     this.collector = collector;
     gateway = layers.gateway();
-    turns = new Turns(gateway, layers.branch().getId(), claim);
+    leases = new Leases(gateway, layers.branch().getId(), claim);
   }
 
   /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
@@ -100,7 +100,7 @@ final class StrongSnapshot implements Snapshot {
   }
 
   private ReadReply readLatest(ReadRequest.Builder request, long lowest, Deadline deadline) {
-    ReadReply reply = readInTurn(request, lowest, deadline);
+    ReadReply reply = readLeased(request, lowest, deadline);
     try {
       moveTo(Math.max(lowest, Math.max(earliest(request, reply), reply.getNewest())), deadline);
     } catch (Failure failure) {
@@ -122,7 +122,7 @@ final class StrongSnapshot implements Snapshot {
         : reply.getStamp();
   }
 
-  private ReadReply readInTurn(ReadRequest.Builder request, long lowest, Deadline deadline) {
+  private ReadReply readLeased(ReadRequest.Builder request, long lowest, Deadline deadline) {
     request.setFreshness(Freshness.LATEST).setConfirm(!fresh).setClaim(claim);
     long floor = lowest;
     for (int queueings = 1; ; queueings++) {
@@ -132,12 +132,13 @@ final class StrongSnapshot implements Snapshot {
       }
       ReadReply reply = gateway.reader().readLayer(request.build(), deadline);
       if (!reply.hasContention()) {
-        turns.noteRead(request.getSpansList(), reply);
+        leases.noteRead(request.getSpansList(), reply);
         return reply;
       }
       // The leaders that turned it back had proved themselves first.
       request.setConfirm(false);
-      floor = Math.max(floor, turns.queue(reply.getContention(), request.getSpansList(), deadline));
+      floor =
+          Math.max(floor, leases.queue(reply.getContention(), request.getSpansList(), deadline));
       if (queueings == QUEUEINGS_MAX) {
         request.clearClaim();
       }
@@ -182,8 +183,8 @@ final class StrongSnapshot implements Snapshot {
         .spawn(() -> gateway.router().leaderCall(shard, ShardCalls.REFRESH, request, deadline));
   }
 
-  void releaseTurns() {
-    turns.release();
+  void releaseLeases() {
+    leases.release();
   }
 
   private void remember(List<Span> spans, List<Page> pages) {

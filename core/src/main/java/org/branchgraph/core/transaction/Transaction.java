@@ -24,6 +24,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
@@ -74,9 +75,10 @@ public final class Transaction {
     this.kind = kind;
     this.deadline = deadline;
     layers = new BranchReader(gateway, branch);
+    // Each retry counts as a second of age, so that it does not give way again and again.
     claim =
         Claim.newBuilder()
-            .setAge(gateway.clock().now())
+            .setAge(gateway.clock().now() - Math.clamp(begin.getRetries(), 0, 60) * Stamps.SECOND)
             .setOwner(gateway.lane().random().nextLong())
             .setRetries(begin.getRetries() < 0 ? Integer.MAX_VALUE : begin.getRetries())
             .build();
@@ -328,13 +330,13 @@ public final class Transaction {
         : snapshot.read(spans, 0, false, deadline);
   }
 
-  /** A commit that was sent has ended its turns already. */
+  /** A commit that was sent has ended its leases already. */
   void ended() {
     if (largeDelete != null) {
       largeDelete.close();
     }
     if (!sent && snapshot instanceof StrongSnapshot strong) {
-      strong.releaseTurns();
+      strong.releaseLeases();
     }
   }
 

@@ -85,7 +85,7 @@ final class LayerReader {
         pages[indexes.get(part).get(i)] = reply.getPages(i);
       }
       all.setStamp(Math.max(all.getStamp(), reply.getStamp()))
-          .setTookTurn(all.getTookTurn() || reply.getTookTurn())
+          .setTookLease(all.getTookLease() || reply.getTookLease())
           .setNewest(Math.max(all.getNewest(), reply.getNewest()))
           .setHorizon(Math.max(all.getHorizon(), reply.getHorizon()))
           .setAhead(Math.max(all.getAhead(), reply.getAhead()))

@@ -14,7 +14,9 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
@@ -43,7 +45,7 @@ class ContentionTest {
   }
 
   @Test
-  void aTurnHoldsUpOnlyThoseWhoWriteWhatWasRead() {
+  void aLeaseHoldsUpOnlyThoseWhoWriteWhatWasRead() {
     Stage.play(
         stage -> {
           stage.main.write(tx -> tx.set(stage.left, Map.of("level", 1)));
@@ -99,7 +101,7 @@ class ContentionTest {
   }
 
   @Test
-  void aWriterOfSeveralBusyEntitiesDoesNotWaitOutTheTurnsOfThoseWhoWaitForIt() {
+  void aWriterOfSeveralBusyEntitiesDoesNotWaitOutTheLeasesOfThoseWhoWaitForIt() {
     Seeds.run(
         4,
         world -> {
@@ -165,7 +167,7 @@ class ContentionTest {
   }
 
   @Test
-  void turnsAreNotSpentOnThoseWhoseTimeHasRunOut() {
+  void leasesAreNotSpentOnThoseWhoseTimeHasRunOut() {
     Seeds.run(
         4,
         world -> {
@@ -189,6 +191,40 @@ class ContentionTest {
           Promise.awaitAll(work);
 
           assertThat(millis.getLast()).isLessThan(500);
+        });
+  }
+
+  @Test
+  void theQueueThatAnOutageLeavesAtABusyEntityIsGoneTenSecondsLater() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(3, 1));
+          SimBranch main = cluster.client(cluster.node(0)).branch("main");
+          List<String> ids = IntStream.range(0, ENTITIES).mapToObj(i -> "e" + i).toList();
+          main.write(tx -> ids.forEach(id -> tx.create(id, "Account", Map.of("amount", 0))));
+          world.network().setDelay(1, 2);
+          long healed = world.millis() + 30_000;
+          List<SimNode> majority = List.of(cluster.node(1), cluster.node(2));
+          majority.forEach(SimNode::crash);
+          world.lane().schedule(30_000, () -> majority.forEach(SimNode::start));
+          List<Promise<Long>> late = new ArrayList<>();
+          for (int i = 0; world.millis() < healed + 12_000; i++) {
+            List<String> read = List.of("e0", ids.get(1 + i % (ENTITIES - 1)));
+            Runnable transfer =
+                () -> {
+                  SimTransaction tx = main.strong();
+                  raiseFirst(tx, read);
+                  tx.commit();
+                };
+            boolean counts = world.millis() > healed + 10_000;
+            Promise<Long> took =
+                timed(world, counts ? transfer : () -> ClientError.codeOf(transfer));
+            late.addAll(counts ? List.of(took) : List.of());
+            world.sleep(25);
+          }
+
+          assertThat(Collections.max(Promise.awaitAll(late))).isLessThan(100);
         });
   }
 

@@ -18,44 +18,47 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.TurnRequest;
 
 /**
- * One strong transaction's turns at busy entities. A read takes those that are free, and is turned
- * back from one that is not. The transaction then queues there with empty hands, unless it is the
- * older of the two: turns held in a long queue would run out unused, and hold up others meanwhile.
+ * One strong transaction's leases on busy entities. A read takes those that are free, and is turned
+ * back from one that is not. Unless it is the older or has read under them, the transaction then
+ * gives its leases back and queues with empty hands: in a long queue they would end unused, and
+ * hold up others.
  */
-final class Turns {
+final class Leases {
   private static final long RELEASE_MILLIS = 1000;
 
   /** Shorter than the wait for an answer, so that a queue is never taken for a dead node. */
   private static final long ASK_MILLIS = 500;
 
-  /** A turn that came later than this before the deadline would go unused, and hold up others. */
-  private static final long RESERVE_MILLIS = 100;
-
   private final Gateway gateway;
   private final int layer;
   private final Claim claim;
 
-  /** Where it may have a turn. */
+  /** Where it may have a lease. */
   private final Set<Span> held = new LinkedHashSet<>(0);
 
-  /** It has read under a turn, and so cannot give that back. */
+  /** It has read under a lease, and so cannot give that back. */
   private boolean inUse;
 
-  Turns(Gateway gateway, int layer, Claim claim) {
+  Leases(Gateway gateway, int layer, Claim claim) {
     this.gateway = gateway;
     this.layer = layer;
     this.claim = claim;
   }
 
   void noteRead(List<Span> spans, ReadReply reply) {
-    if (reply.getTookTurn()) {
+    if (reply.getTookLease()) {
       inUse = true;
       held.addAll(spans);
     }
   }
 
-  /** Waits for the turn that a read of these spans lacked, and returns a stamp to read at. */
+  /**
+   * Waits for the lease that a read of these spans lacked, and returns a stamp to read at. It
+   * spends at most half of its time on that, so that no lease goes to a caller who is about to give
+   * up.
+   */
   long queue(Contention contention, List<Span> spans, Deadline deadline) {
+    Span contended = contention.getSpan();
     boolean keeps = inUse || Claims.OLDEST_FIRST.compare(claim, contention.getHolder()) < 0;
     if (spans.size() > 1) {
       held.addAll(spans);
@@ -63,19 +66,17 @@ final class Turns {
     if (!keeps) {
       release();
     }
-    Span span = contention.getSpan();
-    held.add(span);
+    held.add(contended);
     TurnRequest.Builder request =
         TurnRequest.newBuilder()
             .setLayer(layer)
-            .setReads(Reads.newBuilder().addSpans(span))
-            .setClaim(claim.toBuilder().setHolding(keeps))
-            .setBound(inUse);
-    long millis = deadline.millisLeft();
-    Deadline patience = deadline.within(millis - Math.min(millis / 4, RESERVE_MILLIS));
+            .setReads(Reads.newBuilder().addSpans(contended))
+            .setClaim(claim)
+            .setHolding(keeps);
+    Deadline patience = deadline.within(deadline.millisLeft() / 2);
     while (!patience.passed()) {
       request.setWaitMillis((int) Math.min(ASK_MILLIS, patience.millisLeft()));
-      long stamp = ask(Keys.position(layer, span.getFrom()), request.build(), deadline);
+      long stamp = ask(Keys.position(layer, contended.getFrom()), request.build(), deadline);
       if (stamp != 0) {
         return stamp;
       }
@@ -94,7 +95,7 @@ final class Turns {
         .getStamp();
   }
 
-  /** Lets others go on at once, instead of when the turns run out. Does not wait. */
+  /** Lets others go on at once, instead of when the leases run out. Does not wait. */
   void release() {
     if (held.isEmpty()) {
       return;
