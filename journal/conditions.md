@@ -29,7 +29,7 @@ A commit on one shard that meets undecided adds becomes a prepare with one parti
 
 **Figures.** `probe reservoir`, three nodes on 5 cores and the clients on 2, periods of 4 to 8 s after as long a warm-up, so the compiler
 is included. Other work shared the disk. Takes a second, in the order measured and on several commits: 23,300, 15,400, 15,800, 16,500, 15,300, 6,700, 17,800 and 13,700.
-The aim was 20,000, which only the first run reached.
+After the lock table and a new rule for the beat had landed, three runs gave 11,600, 9,900 and 9,100. The aim was 20,000, which only the very first run reached.
 
 **Wrong guess: the proposer's beat limits it.** Proposing every commit at once gave 14,400 and 14,500, against 17,800 and 13,700 in turn with them. What does limit it is not known.
 
