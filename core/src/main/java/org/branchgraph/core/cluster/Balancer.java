@@ -92,8 +92,8 @@ final class Balancer {
   /** Whether the node has the time for what the group's leader does for it. */
   private boolean hasTime(Seat to, Census.Group group) {
     LaneLoads leader = plan.sender(group).lanes;
-    return group.isIdle()
-        || to.lanes.busy(group) + leader.leading(group) + leader.following(group) < BUSY_MAX;
+    double share = group.isIdle() ? 0 : leader.leading(group) + leader.following(group);
+    return to.lanes.busy(group) + share < BUSY_MAX;
   }
 
   /** Pairs the heaviest sets with the lightest. */

@@ -43,6 +43,7 @@ final class Mover {
 
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
   private static final long PERIOD_MILLIS = 500;
+  private static final long ALL_PERIOD_MILLIS = 10_000;
   private static final long STEP_MILLIS = 5000;
   private static final long ASK_MILLIS = 500;
   private static final long FLUSH_MILLIS = 1000;
@@ -56,6 +57,10 @@ final class Mover {
   private final Clock clock;
   private final Set<Integer> busy = new HashSet<>();
   private final Map<Integer, Deadline> handOverAt = new HashMap<>();
+
+  /** Led here as the catalog wants, when that was last looked at. */
+  private final Set<Integer> inOrder = new HashSet<>();
+
   private boolean draining;
 
   Mover(Site site, CatalogService service, Clock clock) {
@@ -63,7 +68,7 @@ final class Mover {
     this.site = site;
     lane = site.lane();
     catalog = service.on(lane);
-    service.watch(List.of(Changes.TABLE, Table.SHARDS), () -> lane.execute(this::inspect));
+    service.watch(List.of(Changes.TABLE, Table.SHARDS), () -> lane.execute(this::inspectAll));
   }
 
   Lane lane() {
@@ -72,11 +77,13 @@ final class Mover {
 
   void start() {
     lane.execute(() -> lane.every(PERIOD_MILLIS, this::inspect));
+    lane.execute(() -> lane.every(ALL_PERIOD_MILLIS, this::inspectAll));
   }
 
   /** Returns once this site leads nothing that another node could lead. */
   Done drain(long millis) {
     draining = true;
+    inOrder.clear();
     Deadline deadline = lane.deadline(millis);
     List<Promise<Done>> handOvers =
         site.led().stream().map(group -> lane.start(() -> stepDown(group, deadline))).toList();
@@ -96,11 +103,17 @@ final class Mover {
     }
   }
 
+  private void inspectAll() {
+    inOrder.clear();
+    inspect();
+  }
+
   private void inspect() {
     List<Integer> led = site.led();
     handOverAt.keySet().retainAll(led);
+    inOrder.retainAll(led);
     for (int group : led) {
-      if (busy.add(group)) {
+      if (!inOrder.contains(group) && busy.add(group)) {
         lane.start(() -> tend(group)).onDone(unused -> busy.remove(group));
       }
     }
@@ -197,6 +210,7 @@ final class Mover {
     if (isHere(preferred)) {
       // Should the steward choose another, there is no reason to wait.
       handOverAt.put(id, lane.deadline(0));
+      inOrder.add(id);
     } else if (site.log(id).lagging().contains(preferred)) {
       handOverAt.remove(id);
     } else if (handOverAt.computeIfAbsent(id, unused -> lane.deadline(SETTLE_MILLIS)).passed()) {

@@ -37,6 +37,9 @@ final class Relief {
   /** Two parts of a shard are led together again once they have long needed less than this. */
   private static final double GATHERED_MAX = 0.45;
 
+  /** Load comes and goes, so much data moves only for much load. */
+  private static final long BYTES_PER_LANE_MAX = 32L << 30;
+
   private static final long GATHER_AFTER_MILLIS = 10_000;
   private static final double DISK_FULL = 0.8;
 
@@ -133,10 +136,10 @@ final class Relief {
 
   /** To a node of its own copyset if one has room, or else to the idlest other set. */
   private static boolean move(Plan plan, Seat from, Census.Group group) {
-    if (!group.isWhole() || plan.isRepairing()) {
+    double share = share(from, group);
+    if (!group.isWhole() || plan.isRepairing() || group.bytes() > share * BYTES_PER_LANE_MAX) {
       return false;
     }
-    double share = share(from, group);
     Predicate<Seat> hasRoom = seat -> fits(seat.lanes.busy(group), share, from, group);
     List<Seat> near =
         plan.working().stream()

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** The shards' replicas on one lane, and how busy and large they are. */
 final class ShardSite implements Site {
   private static final long SAMPLE_NANOS = 900_000_000;
+
+  /** The store is asked so seldom for the size of a replica that leads no commits. */
+  private static final long SIZE_NANOS = 10_000_000_000L;
+
   private static final double SMOOTHING_SECONDS = 4;
 
   /** One replica's rates, sampled when a report asks for them. */
@@ -33,6 +37,8 @@ final class ShardSite implements Site {
     int samples;
     boolean led;
     long rangeEnd;
+    long bytes;
+    long sizedNanos;
   }
 
   private final Rpc rpc;
@@ -93,11 +99,10 @@ final class ShardSite implements Site {
     }
     ReplicaStatus status = replica.status(0);
     Meter meter = sample(replica);
-    long bytes = bytes(replica.shard().getFrom(), replica.shard().getTo());
     report
         .setServing(replica.isLeader() || !status.getLeader().isEmpty())
         .setLagMillis(Math.max(0, clock.now() - status.getSafe()) / Stamps.MILLISECOND)
-        .setBytes(bytes)
+        .setBytes(meter.bytes)
         .setCommitsPerSecond((float) meter.commitRate)
         .setReadsPerSecond((float) meter.readRate);
     if (replica.isLeader()) {
@@ -105,7 +110,7 @@ final class ShardSite implements Site {
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
         report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
       }
-      if (bytes > rules.getSplitBytes()) {
+      if (meter.bytes > rules.getSplitBytes()) {
         report.setSizeSplit(SplitPoints.bySize(replica.shard(), this::bytes));
       }
     }
@@ -115,6 +120,12 @@ final class ShardSite implements Site {
   private Meter sample(Replica replica) {
     Meter meter = meter(replica.id());
     long elapsed = lane().nanos() - meter.nanos;
+    if (replica.load().commits() != meter.commits
+        || meter.rangeEnd != replica.shard().getTo()
+        || lane().nanos() - meter.sizedNanos >= SIZE_NANOS) {
+      meter.bytes = bytes(replica.shard().getFrom(), replica.shard().getTo());
+      meter.sizedNanos = lane().nanos();
+    }
     if (elapsed >= SAMPLE_NANOS) {
       double seconds = elapsed / 1e9;
       // After a handover or a split, the past is not worth averaging in.

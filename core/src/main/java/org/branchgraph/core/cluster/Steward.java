@@ -9,7 +9,7 @@ import org.branchgraph.core.runtime.Lane;
  * each change in the catalog. It remembers nothing that matters, so any node can take over.
  */
 final class Steward {
-  private static final long PAUSE_MILLIS = 1000;
+  private static final long PERIOD_MILLIS = 1000;
   private static final long UPDATE_MILLIS = 5000;
 
   private final Lane lane;
@@ -19,6 +19,7 @@ final class Steward {
   private final Attendance attendance;
   private final Relief relief;
   private final Lulls lulls;
+  private final Outages outages;
 
   Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
     this.lane = lane;
@@ -26,12 +27,13 @@ final class Steward {
     this.clock = clock;
     this.survey = survey;
     attendance = new Attendance(lane);
+    outages = new Outages(lane);
     lulls = new Lulls(lane);
     relief = new Relief(lane);
   }
 
   void register(Duties duties) {
-    duties.every(PAUSE_MILLIS, this::round);
+    duties.every(PERIOD_MILLIS, this::round);
   }
 
   private void round() {
@@ -39,7 +41,8 @@ final class Steward {
     Plan plan = new Plan(census, lulls.current(), attendance.returning());
     attendance.take(census, plan);
     Repairs.plan(census, attendance, plan);
-    if (census.rules.getBalance()) {
+    outages.take(census);
+    if (census.rules.getBalance() && !outages.isRecovering()) {
       Ranges.plan(census, plan, clock.now());
       relief.plan(census, plan);
       Balancer.plan(census, plan);

@@ -33,6 +33,7 @@ public final class SimStore implements Store {
   private @Nullable ByteCache cache;
   private long cacheBytes = 4 << 20;
   private double missChance;
+  private long freeBytes = Long.MAX_VALUE;
 
   public SimStore(RandomGenerator random) {
     this.random = random;
@@ -136,6 +137,15 @@ public final class SimStore implements Store {
   public long approximateBytes(KeyRange range) {
     Treap tree = current[range.column().ordinal()];
     return Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from());
+  }
+
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
+  }
+
+  @Override
+  public long freeBytes() {
+    return freeBytes;
   }
 
   @Override

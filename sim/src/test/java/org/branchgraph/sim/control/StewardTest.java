@@ -141,6 +141,34 @@ class StewardTest {
   }
 
   @Test
+  void theBacklogOfAnOutageIsNotTakenForOverload() {
+    World.run(
+        1,
+        world -> {
+          SimSpec spec = SimSpec.of(6).withRules(rules -> rules.setSplitLoad(100));
+          SimCluster cluster = SimCluster.start(world, spec);
+          SimBranch hot = cluster.client().branch("main").fork("hot");
+          List<String> replicas = cluster.shardOf(hot, "root").getReplicasList();
+          List<SimNode> majority =
+              cluster.nodes().stream()
+                  .filter(node -> replicas.subList(1, 3).contains(node.name()))
+                  .toList();
+          int shards = cluster.status().getShardsCount();
+          majority.forEach(SimNode::pause);
+          world.sleep(15_000);
+
+          majority.forEach(SimNode::resume);
+          cluster.nodes().forEach(node -> node.host().setSlowness(80));
+          Writer writer = new Writer(cluster, hot, 8, 10);
+          world.sleep(12_000);
+
+          assertThat(cluster.status().getShardsCount()).isEqualTo(shards);
+          awaitSettled(cluster, status -> status.getShardsCount() > shards);
+          writer.stopAndCheck();
+        });
+  }
+
+  @Test
   void aRollingRestartFailsNoCommit() {
     Seeds.run(
         4,
