@@ -202,6 +202,7 @@ public final class Membership {
       admission.meet(request.getAsker());
       throw UNAVAILABLE.because("node " + self.getName() + " is starting");
     }
+    long began = lane.nanos();
     // After a crash this node's copy may be so old that it names nobody who knows the catalog.
     parts.catalog().introduce(request.getAsker());
     Rules rules = Roster.rules(parts.catalog().view());
@@ -232,6 +233,7 @@ public final class Membership {
         .forEach(site -> report.addLanesBusy(site.busy()));
     warming.hear(request.getPace());
     warming.stopIfBusy(report);
+    report.setWorkMillis((lane.nanos() - began) / 1_000_000);
     return report.setWarming(warming.isUnderWay()).build();
   }
 }

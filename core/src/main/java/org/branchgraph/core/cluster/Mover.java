@@ -68,7 +68,9 @@ final class Mover {
     this.site = site;
     lane = site.lane();
     catalog = service.on(lane);
-    service.watch(List.of(Changes.TABLE, Table.SHARDS), () -> lane.execute(this::inspectAll));
+    service.watch(
+        List.of(Changes.TABLE, Table.SHARDS, Table.CATALOG_GROUP),
+        () -> lane.execute(this::inspectAll));
   }
 
   Lane lane() {

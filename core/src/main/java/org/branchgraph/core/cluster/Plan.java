@@ -141,7 +141,10 @@ final class Plan {
 
   /** Whether so many nodes are about to be ready that the first few should not be given it all. */
   boolean awaitsWarming() {
-    long warming = seats.values().stream().filter(seat -> seat.available && !seat.ready).count();
+    long warming =
+        seats.values().stream()
+            .filter(seat -> seat.available && !seat.ready && !seat.node.getSlow())
+            .count();
     return warming * WARMING_ONE_IN > seats.size();
   }
 
@@ -310,12 +313,26 @@ final class Plan {
   }
 
   void setAbsent(NodeRow node, boolean absent) {
+    rewrite(
+        node,
+        (absent ? "Going on without node " : "Welcoming back node ") + node.getName(),
+        node.toBuilder().setAbsent(absent));
+  }
+
+  void setSlow(NodeRow node, boolean slow) {
+    rewrite(
+        node,
+        "Node " + node.getName() + (slow ? " answers late" : " answers in time again"),
+        node.toBuilder().setSlow(slow));
+  }
+
+  private void rewrite(NodeRow node, String description, NodeRow.Builder next) {
     seat(node).rowChanged = true;
     steps.add(
         new Step(
-            (absent ? "Going on without node " : "Welcoming back node ") + node.getName(),
+            description,
             view -> node.equals(Roster.row(view, node.getAddress())),
-            update -> Roster.put(update, node.toBuilder().setAbsent(absent))));
+            update -> Roster.put(update, next)));
   }
 
   void decide(Census.Group group, String description, Consumer<Catalog.Update> action) {

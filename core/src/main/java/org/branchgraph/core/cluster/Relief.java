@@ -19,11 +19,13 @@ final class Relief {
   /** Beyond this share of a lane's time, its queue shows in the slowest requests. */
   private static final double OVERLOADED = 0.7;
 
-  /** What a lane may come to if it must take over from a node that fails. */
-  private static final double AFTER_FAILOVER_MAX = 0.95;
+  /** Beyond this its queue grows, so it must not come to that when a peer fails either. */
+  private static final double SATURATED = 0.95;
 
   /** A burst is no reason to act, and the figures after a change take a while to be true. */
   private static final long PATIENCE_MILLIS = 2500;
+
+  private static final long SATURATED_PATIENCE_MILLIS = 500;
 
   /** The receiver must stay below this share of what the giver carries, or they might swap back. */
   private static final double RECEIVER_BELOW = 0.85;
@@ -63,8 +65,10 @@ final class Relief {
       for (int lane = 0; lane < seat.lanes.count(); lane++) {
         LaneOf key = new LaneOf(seat.node.getAddress(), lane);
         List<Census.Group> shards = shardsOn(seat, lane);
+        long patience =
+            seat.lanes.busy(lane) > SATURATED ? SATURATED_PATIENCE_MILLIS : PATIENCE_MILLIS;
         if (isOverloaded(plan, seat, lane, shards)
-            && overloaded.extend(key) >= PATIENCE_MILLIS
+            && overloaded.extend(key) >= patience
             && relieve(census, plan, seat, shards)) {
           overloaded.end(key);
         }
@@ -105,19 +109,19 @@ final class Relief {
             .stream()
             .reduce(0.0, Math::max);
     double busy = seat.lanes.busy(lane);
-    return busy > OVERLOADED || (busy > CROWDED && busy + takeover > AFTER_FAILOVER_MAX);
+    return busy > OVERLOADED || (busy > CROWDED && busy + takeover > SATURATED);
   }
 
   private static boolean relieve(Census census, Plan plan, Seat seat, List<Census.Group> shards) {
-    List<Census.Group> worthwhile =
-        shards.stream()
-            .filter(group -> plan.isFree(group) && group.hasMajority())
-            .filter(group -> seat.isPreferredBy(group) && seat.equals(plan.sender(group)))
-            .filter(group -> share(seat, group) >= SHARE_MIN)
-            .toList();
-    return worthwhile.stream().anyMatch(group -> handOver(plan, seat, group))
-        || worthwhile.stream().anyMatch(group -> move(plan, seat, group))
-        || worthwhile.stream().anyMatch(group -> split(census, plan, seat, group));
+    return shards.stream()
+        .filter(group -> plan.isFree(group) && group.hasMajority())
+        .filter(group -> seat.isPreferredBy(group) && seat.equals(plan.sender(group)))
+        .filter(group -> share(seat, group) >= SHARE_MIN)
+        .anyMatch(
+            group ->
+                handOver(plan, seat, group)
+                    || move(plan, seat, group)
+                    || split(census, plan, seat, group));
   }
 
   /** Whether a lane that is so busy may take this share from the group's lane on that node. */

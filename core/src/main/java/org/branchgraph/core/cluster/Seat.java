@@ -25,7 +25,7 @@ final class Seat {
   /** It is available, and not warming up. */
   final boolean working;
 
-  /** It is working, and has been there for a while, so it may be given more. */
+  /** It is working, has been there for a while and is not slow, so it may be given more. */
   final boolean ready;
 
   final List<Census.Group> groups = new ArrayList<>();
@@ -55,7 +55,7 @@ final class Seat {
     NodeReport said = report == null ? NodeReport.getDefaultInstance() : report;
     available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
     working = available && !said.getWarming();
-    ready = working && !returning;
+    ready = working && !returning && !node.getSlow();
     lanes = new LaneLoads(said, census.groupsOn(node));
     double held = said.getReplicasList().stream().mapToDouble(ReplicaReport::getBytes).sum();
     diskBytes = Math.max(1, held + said.getDiskFreeBytes());

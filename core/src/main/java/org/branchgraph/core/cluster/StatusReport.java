@@ -142,6 +142,11 @@ final class StatusReport {
         shard -> !shard.getLeader().isEmpty() && shard.getBehindCount() > 0);
     shardProblem(
         "Weak reads may lag by more than 5 s", shard -> shard.getLagMillis() > LAG_WARNING_MILLIS);
+    nodeProblem(
+        "Its messages take over 30 ms longer than its peers', so others lead in its place",
+        node ->
+            node.getState() == NodeStatus.State.UP
+                && Roster.row(census.view, node.getPeerAddress()).getSlow());
     addProblem("A move or split is overdue", overdueChanges());
     addProblem("A retirement is overdue", overdueRetirements());
     nodeProblem(

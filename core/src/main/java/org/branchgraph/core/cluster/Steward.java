@@ -19,6 +19,7 @@ final class Steward {
   private final Attendance attendance;
   private final Relief relief;
   private final Lulls lulls;
+  private final Stragglers stragglers;
   private final Outages outages;
 
   Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
@@ -28,6 +29,7 @@ final class Steward {
     this.survey = survey;
     attendance = new Attendance(lane);
     outages = new Outages(lane);
+    stragglers = new Stragglers(lane);
     lulls = new Lulls(lane);
     relief = new Relief(lane);
   }
@@ -41,6 +43,7 @@ final class Steward {
     Plan plan = new Plan(census, lulls.current(), attendance.returning());
     attendance.take(census, plan);
     Repairs.plan(census, attendance, plan);
+    stragglers.plan(census, plan);
     outages.take(census);
     if (census.rules.getBalance() && !outages.isRecovering()) {
       Ranges.plan(census, plan, clock.now());

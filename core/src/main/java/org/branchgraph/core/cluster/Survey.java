@@ -105,10 +105,25 @@ final class Survey {
     SurveyRequest request =
         SurveyRequest.newBuilder().setAsker(rpc.self()).setPace(lastPace).build();
     Deadline deadline = lane.deadline(REPORT_MILLIS);
-    List<Promise<NodeReport>> replies =
-        nodes.stream()
-            .map(node -> rpc.call(node, Exchange.CONTROL_SLOT, REPORT, request, deadline))
+    List<Promise<NodeReport.Builder>> replies =
+        nodes.stream().map(node -> lane.spawn(() -> timed(node, request, deadline))).toList();
+    List<NodeReport.Builder> reports =
+        replies.stream().filter(reply -> reply.settle() == null).map(Promise::await).toList();
+    List<Long> trips =
+        reports.stream()
+            .filter(report -> !report.getAddress().equals(rpc.self()))
+            .map(NodeReport.Builder::getTravelMillis)
             .toList();
-    return replies.stream().filter(reply -> reply.settle() == null).map(Promise::await).toList();
+    long usual = trips.isEmpty() ? 0 : TimeKeeper.lowerMedian(trips);
+    return reports.stream()
+        .map(report -> report.setLateMillis(Math.max(0, report.getTravelMillis() - usual)).build())
+        .toList();
+  }
+
+  private NodeReport.Builder timed(String node, SurveyRequest request, Deadline deadline) {
+    long sent = lane.nanos();
+    NodeReport report = rpc.call(node, Exchange.CONTROL_SLOT, REPORT, request, deadline).await();
+    return report.toBuilder()
+        .setTravelMillis((lane.nanos() - sent) / 1_000_000 - report.getWorkMillis());
   }
 }

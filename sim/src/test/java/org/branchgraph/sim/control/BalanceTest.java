@@ -102,12 +102,57 @@ class BalanceTest {
   }
 
   @Test
+  void aNodeThatSendsLateLeadsNothingUntilItHasRecovered() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          List<Writer> writers = crowd(cluster);
+          SimNode late = cluster.node(world.seed() % 2 == 0 ? 2 : 0);
+          world.sleep(2000);
+          Runnable mend =
+              world.network().tap((from, to, frame) -> from.equals(late.address()) ? 60 : 0);
+
+          world.sleep(world.seed() % 2 == 0 ? 7000 : 12_000);
+
+          for (int second = 0; second < 20; second++) {
+            ClusterStatus status = cluster.status();
+            assertThat(node(status, late.name()).getLeaders()).isZero();
+            assertThat(status.getProblemsList()).singleElement().asString().contains(late.name());
+            world.sleep(1000);
+          }
+          mend.run();
+          awaitSettled(
+              cluster,
+              status ->
+                  status.getProblemsCount() == 0 && node(status, late.name()).getLeaders() > 0);
+          writers.forEach(Writer::stopAndCheck);
+          assertThat(writers).allMatch(writer -> writer.failures == 0);
+        });
+  }
+
+  @Test
+  void noNodeIsCalledSlowWhenAllAre() {
+    World.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(5));
+          world.network().tap((from, to, frame) -> from.equals(to) ? 0 : 60);
+
+          world.sleep(15_000);
+
+          assertThat(cluster.status().getProblemsList()).isEmpty();
+        });
+  }
+
+  @Test
   void aVeryHotBranchReachesSeveralNodesWithinSeconds() {
     Seeds.run(
         2,
         world -> {
           SimCluster cluster =
-              SimCluster.start(world, SimSpec.of(8).withRules(rules -> rules.setSplitLoad(100)));
+              SimCluster.start(
+                  world, SimSpec.of(8).withLanes(2).withRules(rules -> rules.setSplitLoad(100)));
           SimBranch hot = cluster.client().branch("main").fork("hot");
           cluster.nodes().forEach(node -> node.host().setSlowness(40));
           Writer writer = new Writer(cluster, hot, 16, 10);
