@@ -34,7 +34,7 @@ final class Packing {
   static final Table<Quota> QUOTAS = new Table<>("quota", Quota.parser());
 
   /**
-   * A client that waits for each commit makes about 70 a second. So many leave a lane half idle.
+   * A client that waits for each commit makes about 70 a second. A lane carries so many with ease.
    */
   static final int FORKS_PER_LANE = 64;
 

@@ -1,13 +1,16 @@
 package org.branchgraph.core.cluster;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Lane;
 
 /**
@@ -16,16 +19,23 @@ import org.branchgraph.core.runtime.Lane;
  * is, however uneven, because a commit is the cheaper the more share its lane.
  */
 final class Relief {
-  /** Beyond this share of a lane's time, its queue shows in the slowest requests. */
-  private static final double OVERLOADED = 0.7;
+  /**
+   * A lane batches the more the busier it is, so it is short of time only when it has hardly any.
+   */
+  private static final double OVERLOADED = 0.9;
 
-  /** Beyond this its queue grows, so it must not come to that when a peer fails either. */
-  private static final double SATURATED = 0.95;
+  /** For the same reason, work that joins a busy lane takes only this part of its former time. */
+  private static final double JOINING_COST = 0.5;
 
-  /** A burst is no reason to act, and the figures after a change take a while to be true. */
-  private static final long PATIENCE_MILLIS = 2500;
+  /** A burst passes, and so do the first slow seconds of a JVM; another one would be as cold. */
+  private static final long PATIENCE_MILLIS = 7500;
 
-  private static final long SATURATED_PATIENCE_MILLIS = 500;
+  /**
+   * A lane that serves so many times {@code split_load} is not cold, and its backlog grows fast.
+   */
+  private static final double VERY_HOT = 5;
+
+  private static final long VERY_HOT_PATIENCE_MILLIS = 500;
 
   /** The receiver must stay below this share of what the giver carries, or they might swap back. */
   private static final double RECEIVER_BELOW = 0.85;
@@ -34,15 +44,16 @@ final class Relief {
   private static final double SHARE_MIN = 0.05;
 
   /** A lane that spends more on leading forks takes no new ones, until it spends half as much. */
-  private static final double CROWDED = 0.4;
+  private static final double CROWDED = 0.6;
 
   /** Two parts of a shard are led together again once they have long needed less than this. */
-  private static final double GATHERED_MAX = 0.45;
+  private static final double GATHERED_MAX = 0.75;
 
   /** Load comes and goes, so much data moves only for much load. */
   private static final long BYTES_PER_LANE_MAX = 32L << 30;
 
   private static final long GATHER_AFTER_MILLIS = 10_000;
+  private static final int DOUBLINGS_MAX = 8;
   private static final double DISK_FULL = 0.8;
 
   /** A split falls where it halves the commits, which does nothing for a job's burst of reads. */
@@ -52,6 +63,9 @@ final class Relief {
 
   private final Streaks<LaneOf> overloaded;
   private final Streaks<Integer> scattered;
+
+  /** Each time that a shard is gathered doubles the wait for the next, in case it did not fit. */
+  private final Map<Integer, Integer> gatherings = new HashMap<>();
 
   Relief(Lane lane) {
     overloaded = new Streaks<>(lane);
@@ -65,8 +79,10 @@ final class Relief {
       for (int lane = 0; lane < seat.lanes.count(); lane++) {
         LaneOf key = new LaneOf(seat.node.getAddress(), lane);
         List<Census.Group> shards = shardsOn(seat, lane);
-        long patience =
-            seat.lanes.busy(lane) > SATURATED ? SATURATED_PATIENCE_MILLIS : PATIENCE_MILLIS;
+        double requests =
+            shards.stream().filter(seat::isPreferredBy).mapToDouble(Relief::requests).sum();
+        boolean veryHot = requests > VERY_HOT * census.rules.getSplitLoad();
+        long patience = veryHot ? VERY_HOT_PATIENCE_MILLIS : PATIENCE_MILLIS;
         if (isOverloaded(plan, seat, lane, shards)
             && overloaded.extend(key) >= patience
             && relieve(census, plan, seat, shards)) {
@@ -92,6 +108,11 @@ final class Relief {
         .toList();
   }
 
+  private static double requests(Census.Group group) {
+    double commits = group.commitsPerSecond();
+    return commits + Math.min(group.readsPerSecond(), READS_PER_COMMIT_MAX * commits);
+  }
+
   private static double share(Seat seat, Census.Group group) {
     return seat.lanes.following(group)
         + (seat.isPreferredBy(group) ? seat.lanes.leading(group) : 0);
@@ -109,7 +130,9 @@ final class Relief {
             .stream()
             .reduce(0.0, Math::max);
     double busy = seat.lanes.busy(lane);
-    return busy > OVERLOADED || (busy > CROWDED && busy + takeover > SATURATED);
+    boolean leadsForks =
+        shards.stream().anyMatch(each -> each.isPacked() && seat.isPreferredBy(each));
+    return busy > OVERLOADED || (leadsForks && busy + JOINING_COST * takeover > 1);
   }
 
   private static boolean relieve(Census census, Plan plan, Seat seat, List<Census.Group> shards) {
@@ -141,7 +164,7 @@ final class Relief {
   /** To a node of its own copyset if one has room, or else to the idlest other set. */
   private static boolean move(Plan plan, Seat from, Census.Group group) {
     double share = share(from, group);
-    if (!group.isWhole() || plan.isRepairing() || group.bytes() > share * BYTES_PER_LANE_MAX) {
+    if (!group.isWhole() || plan.isRepairing() || !isWorthCopying(group, share)) {
       return false;
     }
     Predicate<Seat> hasRoom = seat -> fits(seat.lanes.busy(group), share, from, group);
@@ -169,14 +192,12 @@ final class Relief {
   /** Only if some lane in the cluster has room for a half. */
   private static boolean split(Census census, Plan plan, Seat from, Census.Group group) {
     long position = group.leading().getLoadSplit();
-    double commits = group.commitsPerSecond();
-    double requests = commits + Math.min(group.readsPerSecond(), READS_PER_COMMIT_MAX * commits);
     // A branch on several shards commits in two rounds, which only further nodes make up for.
     boolean betweenBranches = position == Keys.firstPosition(Keys.layerAt(position));
     boolean worthwhile = betweenBranches || plan.working().size() > census.rules.getReplicas();
     double half = from.lanes.leading(group) / 2;
     if (position == 0
-        || requests <= census.rules.getSplitLoad()
+        || requests(group) <= census.rules.getSplitLoad()
         || !worthwhile
         || plan.working().stream().noneMatch(seat -> fits(seat.lanes.least(), half, from, group))) {
       return false;
@@ -218,22 +239,42 @@ final class Relief {
         .anyMatch(set -> plan.rehome(group, set, true, reason));
   }
 
-  /** Undoes the scattering that a passing peak has caused, as far as that takes no copy. */
+  /** Undoes the scattering that a passing peak has caused. */
   private void gather(Census census, Plan plan, Census.Group group) {
     Census.Group parent = census.group(group.row.getParent());
     if (parent == null || !parent.isPacked() || !group.isPacked()) {
+      gatherings.remove(group.id());
       return;
     }
     Seat from = plan.sender(group);
     Seat to = plan.sender(parent);
-    if (!from.equals(to)
-        && plan.successors(group).anyMatch(to::equals)
-        && to.lanes.busy(group) + from.lanes.leading(group) < GATHERED_MAX
-        && scattered.extend(group.id()) >= GATHER_AFTER_MILLIS
-        && plan.isFree(group)
-        && !to.isPreferredBy(group)) {
-      plan.prefer(group, to.memberOf(group));
+    double share = from.lanes.leading(group);
+    long patience = GATHER_AFTER_MILLIS << gatherings.getOrDefault(group.id(), 0);
+    if (from.equals(to)
+        || !to.ready
+        || to.lanes.busy(group) + JOINING_COST * share > GATHERED_MAX
+        || scattered.extend(group.id()) < patience
+        || !plan.isFree(group)
+        || !group.isWhole()
+        || !from.isPreferredBy(group)) {
+      return;
     }
+    Member leaving = from.memberOf(group);
+    if (to.groups.contains(group)) {
+      plan.prefer(group, to.memberOf(group));
+    } else if (isWorthCopying(group, share)
+        && to.hasDiskFor(group.bytes())
+        && plan.target(group, leaving, false, List.of(to)) != null) {
+      plan.move(group, leaving, to, "it fits beside shard " + parent.id() + " again");
+    } else {
+      return;
+    }
+    scattered.end(group.id());
+    gatherings.merge(group.id(), 1, (before, one) -> Math.min(before + one, DOUBLINGS_MAX));
+  }
+
+  private static boolean isWorthCopying(Census.Group group, double share) {
+    return group.bytes() <= share * BYTES_PER_LANE_MAX;
   }
 
   private static void markIfCrowded(Plan plan, Census.Group group) {

@@ -152,10 +152,10 @@ class BalanceTest {
         world -> {
           SimCluster cluster =
               SimCluster.start(
-                  world, SimSpec.of(8).withLanes(2).withRules(rules -> rules.setSplitLoad(100)));
+                  world, SimSpec.of(8).withLanes(2).withRules(rules -> rules.setSplitLoad(20)));
           SimBranch hot = cluster.client().branch("main").fork("hot");
-          cluster.nodes().forEach(node -> node.host().setSlowness(40));
-          Writer writer = new Writer(cluster, hot, 16, 10);
+          cluster.nodes().forEach(node -> node.host().setSlowness(60));
+          Writer writer = new Writer(cluster, hot, 48, 10);
 
           world.sleep(10_000);
 

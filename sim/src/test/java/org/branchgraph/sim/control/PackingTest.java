@@ -187,11 +187,11 @@ class PackingTest {
           List<Writer> writers = forks.stream().map(f -> new Writer(cluster, f, 2, 20)).toList();
           world.sleep(3000);
 
-          set.forEach(node -> node.host().setSlowness(nodes == 3 ? 18 : 40));
+          set.forEach(node -> node.host().setSlowness(nodes == 3 ? 18 : 60));
           cluster
               .leaderOf(shardsOf(cluster.status(), forks).getFirst().getId())
               .host()
-              .setSlowness(40);
+              .setSlowness(60);
           awaitSettled(
               cluster,
               status ->
@@ -199,10 +199,7 @@ class PackingTest {
                       ? leaders(status, forks).elementSet().size() > 1
                       : !packed.containsAll(leaders(status, forks)));
           set.forEach(node -> node.host().setSlowness(1));
-          awaitSettled(
-              cluster,
-              status ->
-                  3 * leaders(status, forks).elementSet().size() == holders(status, forks).size());
+          awaitSettled(cluster, status -> leaders(status, forks).elementSet().size() == 1);
 
           writers.forEach(Writer::stopAndCheck);
           assertThat(writers).allMatch(writer -> writer.failures == 0);

@@ -125,10 +125,10 @@ class StewardTest {
           int nodes = world.seed() % 2 == 0 ? 3 : 6;
           SimCluster cluster =
               SimCluster.start(
-                  world, SimSpec.of(nodes).withRules(rules -> rules.setSplitLoad(100)));
+                  world, SimSpec.of(nodes).withLanes(2).withRules(rules -> rules.setSplitLoad(50)));
           SimBranch hot = cluster.client().branch("main").fork("hot");
           cluster.nodes().forEach(node -> node.host().setSlowness(80));
-          Writer writer = new Writer(cluster, hot, 8, 10);
+          Writer writer = new Writer(cluster, hot, 24, 10);
 
           world.sleep(45_000);
 
@@ -145,7 +145,7 @@ class StewardTest {
     World.run(
         1,
         world -> {
-          SimSpec spec = SimSpec.of(6).withRules(rules -> rules.setSplitLoad(100));
+          SimSpec spec = SimSpec.of(6).withLanes(2).withRules(rules -> rules.setSplitLoad(20));
           SimCluster cluster = SimCluster.start(world, spec);
           SimBranch hot = cluster.client().branch("main").fork("hot");
           List<String> replicas = cluster.shardOf(hot, "root").getReplicasList();
@@ -159,7 +159,7 @@ class StewardTest {
 
           majority.forEach(SimNode::resume);
           cluster.nodes().forEach(node -> node.host().setSlowness(80));
-          Writer writer = new Writer(cluster, hot, 8, 10);
+          Writer writer = new Writer(cluster, hot, 24, 10);
           world.sleep(12_000);
 
           assertThat(cluster.status().getShardsCount()).isEqualTo(shards);
