@@ -35,7 +35,6 @@ final class TimeKeeper {
   private static final long START_MILLIS = 2000;
   private static final long UNSETTLED_PAUSE_MILLIS = 50;
   private static final long PAUSE_MILLIS = 2000;
-  private static final long OUTSIDE_PANEL_PAUSE_MILLIS = 8000;
   private static final long PAUSE_MILLIS_PER_NODE = 10;
 
   /** Half a percent of the pause: a node also takes over the steps of those that went before it. */
@@ -118,12 +117,10 @@ final class TimeKeeper {
   private void keepTime() {
     for (int tries = 1; ; tries++) {
       List<String> nodes = Roster.present(catalog.view());
-      List<String> panel = panel(nodes, tries > 1 && !settled.isDone());
-      consult(panel);
+      consult(panel(nodes, tries > 1 && !settled.isDone()));
       if (settled.isDone()) {
         state.setTime(clock.now());
-        long pause = panel.contains(rpc.self()) ? PAUSE_MILLIS : OUTSIDE_PANEL_PAUSE_MILLIS;
-        lane.sleep(Math.max(pause, nodes.size() * PAUSE_MILLIS_PER_NODE));
+        lane.sleep(Math.max(PAUSE_MILLIS, nodes.size() * PAUSE_MILLIS_PER_NODE));
       } else {
         lane.sleep(Math.min(ANSWER_MILLIS, tries * UNSETTLED_PAUSE_MILLIS));
       }
