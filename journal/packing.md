@@ -71,8 +71,10 @@ A cluster of seven nodes from the last release regrouped within 6 s of its first
 
 ## Idle nodes
 
-A profile of three idle nodes with 35 replicas each was flat: about 160 wake-ups a second, and no job over 8%. Periodic jobs now run on multiples of their period, leaders
-look again only at groups that are out of order, and sizes are cached. Polling the clock a quarter as often outside its panel took the simulation's median node
+A profile of three idle nodes with 35 replicas each was flat: about 160 wake-ups a second, and no job over 8%. Leaders now look again only at groups that are out of order,
+and sizes are cached. Running periodic jobs on multiples of their period was built and taken out again: with it, two seeds of the campaign with wild clocks showed a
+merge after a restore that missed conflicts, and the cause is not known. The figures for idle nodes below, and those of the final thresholds above, include it.
+Polling the clock a quarter as often outside its panel took the simulation's median node
 from 8.6 frames a second to 4.7, but leaves a node with a wrong time for longer, and was dropped. With sockets on the lanes as well, wake-ups fell to about 97 a second.
 
 An idle node still uses 0.7 to 0.8% of a core without the compiler, and the steward 1.3%, after 90 s with `-XX:CompileThresholdScaling=0.02` in place of a long

@@ -22,11 +22,11 @@ public final class Duties {
   }
 
   /** Runs the job in a fiber of the control lane, again and again, while the duties are here. */
-  public void every(long periodMillis, Runnable job) {
+  public void every(long pauseMillis, Runnable job) {
     lane.execute(
         () ->
             lane.every(
-                periodMillis,
+                pauseMillis,
                 () -> {
                   if (isMine()) {
                     job.run();

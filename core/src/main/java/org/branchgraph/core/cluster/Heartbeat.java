@@ -8,11 +8,11 @@ import org.branchgraph.core.runtime.Lane;
 
 /** Writes the time to the catalog, for {@link Ages} and {@link WallTimes}. */
 record Heartbeat(Lane lane, Catalog catalog, ClusterClock clock) {
-  private static final long PERIOD_MILLIS = 250;
+  private static final long PAUSE_MILLIS = 200;
   private static final long UPDATE_MILLIS = 2000;
 
   void register(Duties duties) {
-    duties.every(PERIOD_MILLIS, this::beatIfDue);
+    duties.every(PAUSE_MILLIS, this::beatIfDue);
   }
 
   private void beatIfDue() {

@@ -9,7 +9,7 @@ import org.branchgraph.core.runtime.Lane;
  * each change in the catalog. It remembers nothing that matters, so any node can take over.
  */
 final class Steward {
-  private static final long PERIOD_MILLIS = 1000;
+  private static final long PAUSE_MILLIS = 1000;
   private static final long UPDATE_MILLIS = 5000;
 
   private final Lane lane;
@@ -35,7 +35,7 @@ final class Steward {
   }
 
   void register(Duties duties) {
-    duties.every(PERIOD_MILLIS, this::round);
+    duties.every(PAUSE_MILLIS, this::round);
   }
 
   private void round() {

@@ -48,12 +48,9 @@ public interface Lane extends Executor {
         });
   }
 
-  /**
-   * Runs a job at every multiple of the period, unless its last run has not ended, and whether or
-   * not that failed. So the jobs of an idle node wake it together.
-   */
-  default void every(long periodMillis, Runnable job) {
-    onMultipleOf(periodMillis, () -> start(job).onDone(unused -> every(periodMillis, job)));
+  /** Runs a job again and again, with a pause after each run, whether or not that failed. */
+  default void every(long pauseMillis, Runnable job) {
+    schedule(pauseMillis, () -> start(job).onDone(unused -> every(pauseMillis, job)));
   }
 
   /** Suspends the calling fiber. */

@@ -184,14 +184,14 @@ class PackingTest {
           Set<String> packed = holders(cluster.status(), forks);
           List<SimNode> set =
               cluster.nodes().stream().filter(n -> packed.contains(n.name())).toList();
-          List<Writer> writers = forks.stream().map(f -> new Writer(cluster, f, 2, 20)).toList();
+          List<Writer> writers = forks.stream().map(f -> new Writer(cluster, f, 3, 30)).toList();
           world.sleep(3000);
 
-          set.forEach(node -> node.host().setSlowness(nodes == 3 ? 18 : 60));
+          set.forEach(node -> node.host().setSlowness(nodes == 3 ? 18 : 100));
           cluster
               .leaderOf(shardsOf(cluster.status(), forks).getFirst().getId())
               .host()
-              .setSlowness(60);
+              .setSlowness(nodes == 3 ? 60 : 100);
           awaitSettled(
               cluster,
               status ->
