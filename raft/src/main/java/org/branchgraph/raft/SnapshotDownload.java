@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -44,7 +45,8 @@ final class SnapshotDownload {
   private Member sender = Member.getDefaultInstance();
   private Fetch asked = Fetch.getDefaultInstance();
   private Promise<Chunk> answer = new Promise<>();
-  private boolean cancelled;
+  private int timesAsked;
+private boolean cancelled;
   private boolean loading;
   private boolean loaded;
 
@@ -81,9 +83,12 @@ final class SnapshotDownload {
     return was;
   }
 
-  /** Does nothing while a transfer is under way. */
+  /** A transfer that is under way goes on, unless its sender is late and no longer leads. */
   Promise<Done> start(Member leader) {
     if (!running.isDone()) {
+if (timesAsked > 1 && !leader.equals(sender)) {
+answer.fail(UNAVAILABLE.because("it is late, and no longer leads"));
+}
       return Promise.of(Done.DONE);
     }
     sender = leader;
@@ -168,8 +173,17 @@ final class SnapshotDownload {
     }
     asked = Fetch.newBuilder().setTransfer(transfer).setNumber(number).build();
     answer = new Promise<>();
-    post.accept(sender, Envelope.newBuilder().setFetch(asked));
-    Chunk chunk = answer.await(lane.deadline(millis), "a chunk");
+timesAsked = 0;
+Deadline deadline = lane.deadline(millis);
+    // Asking again shows soon whether the request or its answer was lost. Not for the first
+    // chunk, since that would begin the transfer anew.
+    do {
+timesAsked++;
+      post.accept(sender, Envelope.newBuilder().setFetch(asked));
+    } while (number > 0
+        && !answer.endsBy(deadline.within(FIRST_CHUNK_MILLIS))
+        && deadline.millisLeft() > 0);
+    Chunk chunk = answer.await(deadline, "a chunk");
     if (chunk.getRefused()) {
       throw UNAVAILABLE.because("it has given the transfer up");
     }

@@ -77,6 +77,11 @@ final class SnapshotUploads {
     Upload upload = uploads.get(receiver);
     if (fetch.getNumber() == 0 && start != null) {
       answer.accept(begin(receiver, fetch.getTransfer()).mergeFrom(start));
+    } else if (upload != null
+        && upload.transfer == fetch.getTransfer()
+        && !upload.reading.isDone()) {
+      // The receiver is asking again for what is still being read.
+      upload.idleTicks = 0;
     } else if (upload == null
         || upload.transfer != fetch.getTransfer()
         || upload.nextNumber != fetch.getNumber()) {

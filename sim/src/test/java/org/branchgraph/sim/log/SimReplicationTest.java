@@ -20,6 +20,29 @@ class SimReplicationTest {
   }
 
   @Test
+  void aSnapshotIsSoonAskedForAgainIfAChunkIsLostWithoutAWord() {
+    Seeds.run(
+        20,
+        world -> {
+          Group group = new Group(world);
+          Host laggard = group.hosts.get(2);
+          group.demandProgress(5000);
+          laggard.crash();
+          world.sleep(15_000);
+          group.boot(laggard);
+          laggard.setDiskMillis(100);
+          world.await(
+              "the first chunk", 8000, () -> laggard.folder().mount().contains("group-7.snapshot"));
+          world.network().cut(laggard.address(), group.leader().self.getNode());
+          world.sleep(300);
+          group.heal(group.hosts);
+
+          long reached = group.appliedIndex;
+          world.await("every voter to move on", 8000, () -> votersArePast(group, reached));
+        });
+  }
+
+  @Test
   void theSameSeedGivesTheSameTrace() {
     long trace = World.run(1, SimReplicationTest::exercise);
     assertThat(World.run(1, SimReplicationTest::exercise)).isEqualTo(trace);
