@@ -46,7 +46,7 @@ final class SnapshotDownload {
   private Fetch asked = Fetch.getDefaultInstance();
   private Promise<Chunk> answer = new Promise<>();
   private int timesAsked;
-private boolean cancelled;
+  private boolean cancelled;
   private boolean loading;
   private boolean loaded;
 
@@ -86,9 +86,9 @@ private boolean cancelled;
   /** A transfer that is under way goes on, unless its sender is late and no longer leads. */
   Promise<Done> start(Member leader) {
     if (!running.isDone()) {
-if (timesAsked > 1 && !leader.equals(sender)) {
-answer.fail(UNAVAILABLE.because("it is late, and no longer leads"));
-}
+      if (timesAsked > 1 && !leader.equals(sender)) {
+        answer.fail(UNAVAILABLE.because("it is late, and no longer leads"));
+      }
       return Promise.of(Done.DONE);
     }
     sender = leader;
@@ -173,12 +173,12 @@ answer.fail(UNAVAILABLE.because("it is late, and no longer leads"));
     }
     asked = Fetch.newBuilder().setTransfer(transfer).setNumber(number).build();
     answer = new Promise<>();
-timesAsked = 0;
-Deadline deadline = lane.deadline(millis);
+    timesAsked = 0;
+    Deadline deadline = lane.deadline(millis);
     // Asking again shows soon whether the request or its answer was lost. Not for the first
     // chunk, since that would begin the transfer anew.
     do {
-timesAsked++;
+      timesAsked++;
       post.accept(sender, Envelope.newBuilder().setFetch(asked));
     } while (number > 0
         && !answer.endsBy(deadline.within(FIRST_CHUNK_MILLIS))

@@ -99,6 +99,8 @@ public final class Leader implements Role {
     append(LogEntry.newBuilder().addAllVoters(changed));
     voters = changed;
     trackMembers();
+    // The round under way may have waited only for the member that has left.
+    confirmedRound = Math.max(confirmedRound, majority(each -> each.round));
   }
 
   /** Whether the member does not answer, or is more than a moment behind. */

@@ -89,6 +89,17 @@ class VotersTest extends TestGroup {
   }
 
   @Test
+  void aReadDoesNotWaitForAMemberThatHasBeenRemoved() {
+    start("ab");
+    long round = a.requestRound();
+    a.changeVoters(members("a"));
+    settle(a);
+
+    assertThat(a.leader().confirmedRound()).isEqualTo(round);
+    assertThat(a.requestRound()).isEqualTo(a.leader().confirmedRound());
+  }
+
+  @Test
   void fourVotersNeedThreeToCommitAndToConfirmARead() {
     start("abcd");
     long index = a.propose(1);
