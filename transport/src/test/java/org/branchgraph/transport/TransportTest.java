@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.branchgraph.core.net.Network;
@@ -119,11 +120,13 @@ class TransportTest {
     log.send(b.address(), new byte[0]);
     b.frames.take();
     int senders = 3;
-    int each = 500;
+    // 12 MB for each lane's socket, which is well over what the kernel buffers.
+    int each = 870;
     for (int round = 0; round < 6; round++) {
       // The receiver reads nothing meanwhile.
       CountDownLatch sent = new CountDownLatch(1);
       b.loops.forEach(loop -> loop.execute(() -> Uninterruptibles.awaitUninterruptibly(sent)));
+      List<Future<?>> bursts = new ArrayList<>();
       for (int lane = 0; lane < senders; lane++) {
         int sender = lane;
         Runnable burst =
@@ -133,7 +136,14 @@ class TransportTest {
                 log.send(b.address(), frame.array());
               }
             };
-        a.loops.get(lane).submit(burst).sync();
+        bursts.add(a.loops.get(lane).submit(burst));
+        // In the other rounds the senders meet each other.
+        if (round % 2 == 0) {
+          bursts.getLast().get();
+        }
+      }
+      for (Future<?> burst : bursts) {
+        burst.get();
       }
       sent.countDown();
       int[] next = new int[senders];

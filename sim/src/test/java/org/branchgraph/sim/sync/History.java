@@ -227,9 +227,12 @@ final class History {
     List<MergeConflict> listed = send(site, request).getConflictsList();
     Set<String> reported = listed.stream().map(History::fact).collect(Collectors.toSet());
     // A mirror may lack the stamp that would show two bases to be one.
-    boolean maySplitBase =
-        heads.keySet().stream().anyMatch(History::isMirror)
-            && listed.stream().anyMatch(each -> each.getBase().contains("bases differ"));
+    boolean hasMirror = heads.keySet().stream().anyMatch(History::isMirror);
+    Set<String> ofSplitBase =
+        listed.stream()
+            .filter(each -> hasMirror && each.getBase().contains("bases differ"))
+            .map(History::fact)
+            .collect(Collectors.toSet());
 
     Commit from = head(source);
     Commit into = head(target);
@@ -241,7 +244,7 @@ final class History {
       Long ours = requireNonNull(from.facts.get(fact));
       Long theirs = requireNonNull(into.facts.get(fact));
       // Only where the bases differ may there be a conflict that Git would not have.
-      boolean wary = reported.contains(fact) && (differ(bases, fact) || maySplitBase);
+      boolean wary = (reported.contains(fact) && differ(bases, fact)) || ofSplitBase.contains(fact);
       if (!ours.equals(theirs) && (wary || !ours.equals(base.get(fact)))) {
         boolean clean = !wary && theirs.equals(base.get(fact));
         merged.put(fact, clean || prefer == Side.SOURCE ? ours : theirs);

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.traps;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -145,7 +147,9 @@ final class Stage {
         .await();
     SimTransaction tx = via(2).weak();
     tx.set(id, Map.of("level", level));
-    return tx.commit();
+    long committed = tx.commit();
+    assertThat(committed).isGreaterThan(stamp);
+    return committed;
   }
 
   /** Starts a commit beside the script. Its result is the stamp, or 0 for any error. */

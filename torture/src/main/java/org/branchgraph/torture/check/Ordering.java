@@ -35,7 +35,8 @@ final class Ordering {
   }
 
   private void checkOutcome(Txn txn) {
-    if (txn.outcome() != Outcome.COMMITTED && !txn.writes().isEmpty()) {
+    if (txn.outcome() == Outcome.UNKNOWN
+        || (txn.outcome() != Outcome.COMMITTED && !txn.writes().isEmpty())) {
       tally.judge(
           Promise.OUTCOMES,
           txn.outcome() != Outcome.UNKNOWN,
