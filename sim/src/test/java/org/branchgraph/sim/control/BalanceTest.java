@@ -55,6 +55,11 @@ class BalanceTest {
           warm.complete(Done.DONE);
 
           awaitSettled(cluster, status -> node(status, returning.name()).getLeaders() > 0);
+          // Forks at work stay packed until their leader runs short of time.
+          cluster.nodes().stream()
+              .filter(node -> !node.equals(returning))
+              .forEach(node -> node.host().setSlowness(80));
+          awaitSettled(cluster, status -> node(status, returning.name()).getCommitsPerSecond() > 0);
           writers.forEach(Writer::stopAndCheck);
         });
   }

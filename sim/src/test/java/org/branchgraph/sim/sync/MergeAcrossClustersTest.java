@@ -7,7 +7,6 @@ import static org.branchgraph.sim.sync.History.request;
 import static org.branchgraph.sim.sync.History.send;
 
 import java.util.List;
-import java.util.Map;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -138,8 +137,6 @@ class MergeAcrossClustersTest {
       }
     } else {
       here.editAtRandom(branch);
-      // Sync carries states, so a branch whose commits all cancel out would arrive with none.
-      here.site.branch(branch).write(tx -> tx.set("root", Map.of(newName, true)));
     }
     return true;
   }
