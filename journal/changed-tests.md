@@ -19,7 +19,7 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | `torture`'s `corrupt` runs `check` before the next fault | Narrowed, within P1 | Unread damage and a second lost disk are a majority. But damage no longer overlaps a kill or a cut, and no node scrubs its files by itself. |
 | `TransportTest`: order while the socket fills | Weakened, now restored | Each socket got 4 MB in place of 12, and no two senders ran at once. |
 | `BalanceTest`: a returned node leads a shard, where it had to take commits | Weakened, now restored | Packing leaves work where it is. The node must now take commits once the others are short of time. |
-| `BalanceTest` and `StewardTest` slow the nodes before a hot branch must spread | The design changed | A branch spreads when its lane is short of time, not at a number of requests. The old forms fail. Deadlines and assertions stay. |
+| `BalanceTest` and `StewardTest`: a hot branch must spread on slowed nodes, with three times the writers and a lower `split_load` | The design changed | A branch spreads only when its lane is short of time, so the old forms fail. Deadlines and assertions stay. They now prove less: one that is merely over `split_load` stays where it is. |
 | Two-cluster merges: every edit also wrote to `root`, so that none cancelled out | Weakened, now restored | 1,200 seeds pass without that write. |
 | Two-cluster merges: a "bases differ" conflict is allowed where Git has none | Needed, now narrower | Without it, 2 of 1,200 seeds fail: a mirror lacks the stamps between syncs, a stated limit. It excused every fact of such a merge, and now only the one so reported. |
 | `ReadingTest`: an object inside a list is refused, where any object was | The promise changed | Import flattens nested columns. |
