@@ -3,5 +3,10 @@ package org.branchgraph.core.compare;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
-/** The first changes of a span in key order, and the key to go on from, empty at its end. */
-public record ChangePage(List<Change> list, ByteString resume) {}
+/**
+ * The first changes of a span in key order, and the key to go on from, empty at its end.
+ *
+ * @param lastCommit the newest stamp that the later view has among the records that were compared,
+ *     equal ones included; 0 if none
+ */
+public record ChangePage(List<Change> list, ByteString resume, long lastCommit) {}

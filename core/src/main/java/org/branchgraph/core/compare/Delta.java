@@ -97,18 +97,20 @@ public final class Delta {
     List<Change> changes = new ArrayList<>();
     Deadline enough = deadline.within(Math.min(PAGE_MILLIS, deadline.millisLeft() / 2));
     long bytes = 0;
+    long lastCommit = 0;
     for (ByteString from = span.getFrom(); ; ) {
       int wantedNow = Math.min(RECORDS_PER_READ, limit - changes.size());
       ChangePage more = step(Spans.between(from, span.getTo()), wantedNow, deadline);
       changes.addAll(more.list());
       bytes += more.list().stream().mapToLong(Change::bytes).sum();
+      lastCommit = Math.max(lastCommit, more.lastCommit());
       from = more.resume();
       boolean moved = !from.equals(span.getFrom());
       if (from.isEmpty()
           || changes.size() == limit
           || bytes >= PAGE_BYTES
           || (moved && enough.passed())) {
-        return new ChangePage(changes, from);
+        return new ChangePage(changes, from, lastCommit);
       } else if (deadline.passed()) {
         throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
       }
@@ -181,19 +183,24 @@ public final class Delta {
     Iterator<@Nullable ByteString> inherited = lookups.values(shared, oneSided, deadline);
     List<Change> changes = new ArrayList<>(keys.size());
     long bytes = 0;
+    long lastCommit = 0;
     for (int i = 0; i < keys.size(); i++) {
       if (bytes >= PAGE_BYTES) {
-        return new ChangePage(changes, keys.get(i));
+        return new ChangePage(changes, keys.get(i), lastCommit);
       }
       ByteString before = from.get(i) == null ? inherited.next() : Change.valueOf(from.get(i));
       ByteString after = to.get(i) == null ? inherited.next() : Change.valueOf(to.get(i));
       Change change = new Change(keys.get(i), before, after);
       bytes += change.bytes();
+      Version newer = to.get(i);
+      if (newer != null && change.part().isMerged()) {
+        lastCommit = Math.max(lastCommit, newer.getStamp());
+      }
       if (!Objects.equals(before, after)) {
         changes.add(change);
       }
     }
-    return new ChangePage(changes, resume);
+    return new ChangePage(changes, resume, lastCommit);
   }
 
   /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */

@@ -37,6 +37,11 @@ public enum Part {
     return isOwned() || this == IN;
   }
 
+  /** Whether merges depend on it, so that any version of it counts as a commit. */
+  public boolean isMerged() {
+    return isData() || this == MERGED;
+  }
+
   /** Whether it counts toward its entity's owner hash. An incoming link is another's. */
   public boolean isOwned() {
     return isBody() || this == OUT;

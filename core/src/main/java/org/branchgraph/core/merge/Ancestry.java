@@ -17,7 +17,6 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
-import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -134,16 +133,11 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
     for (Span span = Spans.all(); span != null; ) {
       ReadRequest.Builder request = stretch.layer().request(List.of(span), 0, false);
       Page page = Delta.history(gateway, request.setSince(stretch.since()), deadline.get());
-      if (Pages.versions(page).stream().anyMatch(each -> isMerged(Keys.part(each.getKey())))) {
+      if (Pages.versions(page).stream().anyMatch(each -> Keys.part(each.getKey()).isMerged())) {
         return true;
       }
       span = Spans.after(span, page);
     }
     return false;
-  }
-
-  /** Whether merges depend on records of this part. */
-  static boolean isMerged(Part part) {
-    return part.isData() || part == Part.MERGED;
   }
 }

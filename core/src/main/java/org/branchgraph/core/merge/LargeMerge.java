@@ -172,7 +172,7 @@ final class LargeMerge {
 
   private boolean holdsUntil(long stamp, Merge merge, Spool spool) {
     View later = targetAt(stamp);
-    Delta delta = new Delta(gateway, targetAt(checked), later, Ancestry::isMerged);
+    Delta delta = new Delta(gateway, targetAt(checked), later, Part::isMerged);
     Predicate<ChangePage> bears =
         page ->
             spool.touches(page.list().stream().flatMap(LargeMerge::affected).distinct().toList())

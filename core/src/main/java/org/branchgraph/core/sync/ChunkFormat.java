@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkFormat {
   private static final int MAGIC = 0x42475343;
 
-  /** Format 1 is the same without descents, markers and sweeps. */
+  /** Format 1 is the same without descents, markers, sweeps and unchanged stops. */
   private static final byte FORMAT = 2;
 
   private static final int HEAD_BYTES = Integer.BYTES + 1 + Integer.BYTES;
@@ -111,6 +112,11 @@ final class ChunkFormat {
         }
         previous = record;
       }
+      List<Long> unchanged = cargo.getUnchangedStopsList();
+      if (!Comparators.isInStrictOrder(unchanged, Long::compare)
+          || !unchanged.stream().allMatch(stamp -> isStop(stamp, chunk))) {
+        throw damaged(label, "it has a stamp that is out of place");
+      }
       return cargo;
     } catch (InvalidProtocolBufferException | ZstdException e) {
       throw damaged(label, e.getMessage());
@@ -121,8 +127,12 @@ final class ChunkFormat {
     int order = previous == null ? -1 : Spans.ORDER.compare(previous.getKey(), record.getKey());
     return (order < 0
             || (order == 0 && previous != null && previous.getStamp() < record.getStamp()))
-        && Collections.binarySearch(chunk.getRun().getStopsList(), record.getStamp()) >= 0
+        && isStop(record.getStamp(), chunk)
         && Spans.contains(chunk.getSpan(), Bounds.of(record));
+  }
+
+  private static boolean isStop(long stamp, Chunk chunk) {
+    return Collections.binarySearch(chunk.getRun().getStopsList(), stamp) >= 0;
   }
 
   /** Reads copy values into replies unparsed, so each must be laid out as a commit's would be. */

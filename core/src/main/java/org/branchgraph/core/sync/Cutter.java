@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
@@ -50,21 +52,32 @@ final class Cutter {
   private final Gateway gateway;
   private final Lookups lookups;
   private final View base;
+  private final long since;
   private final List<Long> stops;
   private final Function<Long, View> viewAt;
 
+  /**
+   * Versions up to {@code since} are no commits of this run, though they may differ from the base.
+   */
   Cutter(
-      Gateway gateway, Lookups lookups, View base, List<Long> stops, Function<Long, View> viewAt) {
+      Gateway gateway,
+      Lookups lookups,
+      View base,
+      long since,
+      List<Long> stops,
+      Function<Long, View> viewAt) {
     this.gateway = gateway;
     this.lookups = lookups;
     this.base = base;
+    this.since = since;
     this.stops = stops;
     this.viewAt = viewAt;
   }
 
   /** The chunk that starts where the span does. */
   Cut cut(Span span, int recordsMax, Deadline deadline) {
-    Trails found = trails(Bounds.records(span), recordsMax, deadline);
+    SortedSet<Long> committed = new TreeSet<>();
+    Trails found = trails(Bounds.records(span), recordsMax, committed, deadline);
     Span within =
         Spans.between(span.getFrom(), Comparators.min(found.end(), span.getTo(), Spans.ORDER));
     Trails taken = fill(withoutLocal(found.list()), within, recordsMax);
@@ -72,7 +85,10 @@ final class Cutter {
     taken.list().forEach(trail -> records.addAll(trail.versions()));
     addContent(records, deadline);
     records.replaceAll(this::withGlobalName);
-    Cargo.Builder cargo = Cargo.newBuilder().addAllRecords(records);
+    records.stream()
+        .filter(record -> Keys.part(record.getKey()).isMerged())
+        .forEach(record -> committed.remove(record.getStamp()));
+    Cargo.Builder cargo = Cargo.newBuilder().addAllRecords(records).addAllUnchangedStops(committed);
     gateway
         .lane()
         .offload(() -> Trail.hashSteps(taken.list()))
@@ -82,7 +98,7 @@ final class Cutter {
   }
 
   private static boolean travels(Part part) {
-    return part.isData() || part == Part.MERGED || part == Part.CONDEMNED;
+    return part.isMerged() || part == Part.CONDEMNED;
   }
 
   /** Merges on the copy need markers and sweeps, but neither receipts nor the collector's flags. */
@@ -134,12 +150,19 @@ final class Cutter {
     return new Trails(taken, span.getTo());
   }
 
-  /** Up to the first stop, the two views' difference; from there on, the layer's own history. */
-  private Trails trails(Span span, int limit, Deadline deadline) {
+  /**
+   * Up to the first stop, the two views' difference; from there on, the layer's own history.
+   *
+   * @param committed is given each stop that has a commit since the one before, changing or not
+   */
+  private Trails trails(Span span, int limit, SortedSet<Long> committed, Deadline deadline) {
     long firstStop = stops.getFirst();
     ChangePage changes =
         new Delta(gateway, lookups, base, viewAt.apply(firstStop), Cutter::travels)
             .page(span, limit, deadline);
+    if (changes.lastCommit() > since) {
+      committed.add(firstStop);
+    }
     ByteString end = changes.resume().isEmpty() ? span.getTo() : changes.resume();
     List<Trail> trails = new ArrayList<>(changes.list().size());
     for (Change change : changes.list()) {
@@ -148,10 +171,11 @@ final class Cutter {
     }
     return stops.size() == 1
         ? new Trails(trails, end)
-        : extend(trails, Spans.between(span.getFrom(), end), limit, deadline);
+        : extend(trails, Spans.between(span.getFrom(), end), limit, committed, deadline);
   }
 
-  private Trails extend(List<Trail> started, Span span, int limit, Deadline deadline) {
+  private Trails extend(
+      List<Trail> started, Span span, int limit, SortedSet<Long> committed, Deadline deadline) {
     Page history = history(span, limit, deadline);
     ByteString end = Spans.covered(span, history).getTo();
     NavigableMap<ByteString, Trail> trails = new TreeMap<>(Spans.ORDER);
@@ -165,6 +189,9 @@ final class Cutter {
       if (bytes >= CHUNK_BYTES) {
         end = more.key();
         break;
+      }
+      if (Keys.part(more.key()).isMerged()) {
+        more.versions().forEach(version -> committed.add(stopOf(version)));
       }
       Trail start = trails.get(more.key());
       Trail whole =
@@ -200,8 +227,7 @@ final class Cutter {
   private Trail atStops(Trail start, Trail later) {
     SortedMap<Long, Version> newest = new TreeMap<>();
     for (Version version : later.versions()) {
-      int found = Collections.binarySearch(stops, version.getStamp());
-      newest.put(stops.get(found < 0 ? -found - 1 : found), version);
+      newest.put(stopOf(version), version);
     }
     List<Version> versions = new ArrayList<>(start.versions());
     newest.forEach(
@@ -212,6 +238,12 @@ final class Cutter {
           }
         });
     return new Trail(start.key(), start.before(), versions);
+  }
+
+  /** The first stop that has the version. */
+  private long stopOf(Version version) {
+    int found = Collections.binarySearch(stops, version.getStamp());
+    return stops.get(found < 0 ? -found - 1 : found);
   }
 
   private void addContent(List<Version> records, Deadline deadline) {

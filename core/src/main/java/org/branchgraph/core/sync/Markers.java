@@ -26,7 +26,19 @@ public final class Markers {
       Spans.between(
           Keys.of(Keys.ROOT, Part.MERGED, "0"), Keys.of(Keys.ROOT, Part.MERGED, "0".repeat(11)));
 
+  /** No marker, since it has two texts. It lies outside {@link #LOCAL}, and begins no other key. */
+  private static final ByteString UNCHANGED =
+      Keys.of(Keys.ROOT, Part.MERGED, "unchanged commits", "");
+
   private Markers() {}
+
+  /**
+   * Stands in a copy for commits up to the stop that left no change. They decide a merge's bases as
+   * any others do.
+   */
+  static Version unchangedAt(long stop) {
+    return Records.of(UNCHANGED, ByteString.EMPTY).toBuilder().setStamp(stop).build();
+  }
 
   public static ByteString key(GlobalBranch branch) {
     return Keys.of(Keys.ROOT, Part.MERGED, "%016x.%x".formatted(branch.cluster(), branch.id()));

@@ -89,6 +89,10 @@ final class RunWriter {
           steps.stream().filter(step -> !isCut(span, step.last().key())).toList();
       lookups.inTurn(() -> writer.put(hashes(whole), deadline));
     }
+    if (cargo.getUnchangedStopsCount() > 0) {
+      List<Version> commits = Lists.transform(cargo.getUnchangedStopsList(), Markers::unchangedAt);
+      lookups.inTurn(() -> writer.put(commits, deadline));
+    }
     return ChunkReceipt.newBuilder()
         .setSpan(span)
         .setRecords(records.size())

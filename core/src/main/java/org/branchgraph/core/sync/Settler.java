@@ -211,9 +211,11 @@ final class Settler {
   private void copy(Copies.Held owing, Arrival arrival) {
     RunWriter writer = writer(arrival);
     View state = Snapshots.view(catalog, owing.branch(), owing.last());
+    View base = writer.base();
+    long since = Math.max(owing.branch().getForkedAt(), base.layers().isEmpty() ? 0 : base.stamp());
     Cutter cutter =
         new Cutter(
-            gateway, new Lookups(gateway), writer.base(), List.of(owing.last()), stop -> state);
+            gateway, new Lookups(gateway), base, since, List.of(owing.last()), stop -> state);
     List<Span> missing = new ArrayList<>(arrival.missing());
     List<Optional<Inbox.Stored>> stored = new ArrayList<>();
     while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {

@@ -190,6 +190,7 @@ final class Source {
                 gateway,
                 lookups,
                 base,
+                branch.getForkedAt(),
                 run.getStopsList(),
                 stop -> Snapshots.view(catalog, branch, stop))
             .cut(span, records, deadline);

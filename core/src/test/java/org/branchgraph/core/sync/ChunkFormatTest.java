@@ -67,14 +67,27 @@ class ChunkFormatTest {
     }
   }
 
+  @Test
+  void refusesUnchangedStopsThatTheRunLacksOrThatRepeat() {
+    assertThat(carry(Cargo.newBuilder().addUnchangedStops(STOP)).getUnchangedStopsList())
+        .containsExactly(STOP);
+    for (List<Long> stops : List.of(List.of(STOP + 1), List.of(STOP, STOP))) {
+      assertThatThrownBy(() -> carry(Cargo.newBuilder().addAllUnchangedStops(stops)))
+          .hasMessageContaining("out of place");
+    }
+  }
+
   private static void assertRefused(Version record) {
     assertThatThrownBy(() -> carry(record)).hasMessageContaining("malformed");
   }
 
   private static Cargo carry(Version record) {
-    Cargo cargo = Cargo.newBuilder().addRecords(record.toBuilder().setStamp(STOP)).build();
+    return carry(Cargo.newBuilder().addRecords(record.toBuilder().setStamp(STOP)));
+  }
+
+  private static Cargo carry(Cargo.Builder cargo) {
     ByteString bytes =
-        ChunkFormat.write(Run.newBuilder().addStops(STOP).build(), Spans.all(), cargo);
+        ChunkFormat.write(Run.newBuilder().addStops(STOP).build(), Spans.all(), cargo.build());
     return ChunkFormat.unpack(ChunkFormat.read(bytes, "it"), "it");
   }
 

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.History.play;
 
+import java.util.List;
 import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.Tag;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restored cluster gives the answers that the original would have given. */
 class RestoreTest {
@@ -28,6 +32,41 @@ class RestoreTest {
             if (step == 30 || step == 60) {
               history = history.restored("restored" + step);
             }
+          }
+          history.site.assertSound();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void commitsThatLeaveNoChangeStillMakeABase(boolean cancelOut, boolean afterFirstStop) {
+    play(
+        1,
+        home -> {
+          home.fork("main", "a");
+          home.set("main", "r0", 7);
+          if (afterFirstStop) {
+            home.set("a", "r1", 8);
+            home.merge("a", "main");
+          }
+          if (cancelOut) {
+            home.set("a", "link", 1);
+          }
+          home.set("a", "link", 0);
+          home.fork("a", "b");
+          home.merge("main", "a");
+          home.merge("main", "b");
+          home.set("b", "r0", 9);
+          var request = History.request("b", "a").setDryRun(true);
+          var conflicts = History.send(home.site, request).getConflictsList();
+          assertThat(conflicts).extracting(MergeConflict::getId).containsExactly("r0");
+
+          History history = home;
+          for (String name : List.of("restored", "again")) {
+            history.backUp();
+            history = history.restored(name);
+            assertThat(History.send(history.site, request).getConflictsList()).isEqualTo(conflicts);
+            history.age();
           }
           history.site.assertSound();
         });
