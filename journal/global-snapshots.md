@@ -38,9 +38,26 @@ The model of Git's commit graph was run over two clusters, and through backups a
 
 | Guess | What happened |
 | --- | --- |
-| A copy hides commits that cancel out, so every merge of a mirror should be recorded | The empty merges became second bases, with false conflicts on 2 of 30 seeds. Now a merge is recorded if the copy shows a commit. A branch whose commits all cancel out between two syncs merges as if it had none. |
+| A copy hides commits that cancel out, so every merge of a mirror should be recorded | The empty merges became second bases, with false conflicts on 2 of 30 seeds. Now a merge is recorded if the copy shows a commit. |
+| A copy need not show commits that leave no change | They are bases too: see below. |
 | Any copy of a base will do | Only one that also has the earlier stamp can show that two stamps are one snapshot: a false conflict on 1 of 30 seeds. All are asked now. Where none has it, the conflict remains: the strict model disagreed on 2 of 250 seeds. |
 | A branch's bases are those in the last backup that names it | A branch deleted since passes its later bases on to those it was merged into: refusals on 2 of 20 seeds. All manifests count now. |
+
+## Commits that leave no change
+
+On a few seeds of the campaign, a merge after a restore lacked a conflict that the judge expected. In the two histories that were
+traced, both sides held a commit that wrote only the values already there. The original counted it as a second base, and reported
+`(bases differ)`. A chunk held only differences, so the restored cluster saw no commit, took one base and merged cleanly. That is what
+Git's recursive merge gives, but it is not the original's answer, so the judge was right.
+
+| Design | Why not |
+| --- | --- |
+| Count only commits that change something | One that is undone later must count, since another branch may have taken it, and a copy cannot show it. The judge would change too. |
+| Send the unchanged records | A job that rewrites equal values would send them all. |
+| Ask for each stop's commits when planning | It reads every idle layer twice. |
+| A chunk lists the stops at which it saw versions and has no record | Chosen. The cutter reads those versions anyway. The copy stores one record for such a stop, beside the markers, so it also passes it on. |
+
+The first key for that record was a prefix of the markers' keys, and merges in pages of two records never got past it. Keys must not begin one another.
 
 ## What is left
 
