@@ -229,7 +229,7 @@ final class GroupMember implements Outbox {
       proposals.giveProofs();
     } else if (leader != null && applier.index() >= leader.firstIndex()) {
       LOG.info("leading group {} in term {}", group(), leader.term());
-      proposals = new Proposals(leader);
+      proposals = new Proposals(leader, new Thrift(leader, driver.lane(), this::wake));
       machine.lead(leader.term());
     }
   }

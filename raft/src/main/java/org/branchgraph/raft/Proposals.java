@@ -22,6 +22,7 @@ final class Proposals {
   private record Proof(long round, Promise<Done> given) {}
 
   private final Leader leader;
+  private final Thrift thrift;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private final Queue<Appended> unstored = new ArrayDeque<>();
   private final Deque<Proof> proofs = new ArrayDeque<>();
@@ -29,8 +30,9 @@ final class Proposals {
   private long unstoredBytes;
   private boolean paused;
 
-  Proposals(Leader leader) {
+  Proposals(Leader leader, Thrift thrift) {
     this.leader = leader;
+    this.thrift = thrift;
   }
 
   Leader leader() {
@@ -52,6 +54,7 @@ final class Proposals {
   /** During a handover, the log must stand still for the successor to catch up. */
   void setPaused(boolean value) {
     paused = value;
+    thrift.pause();
   }
 
   /** Appends as much as there is room for. */
@@ -64,6 +67,7 @@ final class Proposals {
       long index = leader.append(LogEntry.newBuilder().setData(fragment));
       unstored.add(new Appended(index, fragment.size()));
       unstoredBytes += fragment.size();
+      thrift.appended(index);
     }
   }
 

@@ -16,6 +16,11 @@ public final class Leader implements Role {
   private static final int APPEND_BYTES = 256 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
+  /**
+   * More would hold the follower's lane for long, and be slow to send if they are needed after all.
+   */
+  private static final int WAITING_ENTRIES_MAX = 6;
+
   /** After so long without an answer, a message is taken for lost, and a member for lagging. */
   private static final int RETRY_TICKS = 4;
 
@@ -35,6 +40,7 @@ public final class Leader implements Role {
   private long round;
   private long confirmedRound;
   private boolean roundWanted;
+  private boolean thrifty;
 
   /** For how long the others have committed entries that its own disk lacks. */
   private int outrunTicks;
@@ -80,6 +86,14 @@ public final class Leader implements Role {
 
   public long confirmedRound() {
     return confirmedRound;
+  }
+
+  /**
+   * A thrifty leader sends new entries at once only to as many followers as a commit needs. The
+   * others get them in batches, at the latest with the next tick, which saves most of their syncs.
+   */
+  public void setThrifty(boolean value) {
+    thrifty = value;
   }
 
   /** Replicates to a member that is no voter, until another is named or none. */
@@ -133,7 +147,7 @@ public final class Leader implements Role {
     return true;
   }
 
-  long commit() {
+  public long commit() {
     return commit;
   }
 
@@ -160,6 +174,7 @@ public final class Leader implements Role {
     others.forEach(
         (member, progress) -> {
           progress.tick(log.lastIndex());
+          replicate(member, progress);
           if (progress.stalledTicks > 0 && progress.stalledTicks % RETRY_TICKS == 0) {
             probe(member, progress);
           }
@@ -175,7 +190,12 @@ public final class Leader implements Role {
       AppendReply.Builder stored = AppendReply.newBuilder().setIndex(log.lastIndex());
       outbox.sendWhenDurable(self, message().setAppendReply(stored).build());
     }
-    others.forEach(this::replicate);
+    others.forEach(
+        (member, progress) -> {
+          if (!mayWait(member, progress)) {
+            replicate(member, progress);
+          }
+        });
     // One round at a time, so that rounds grow with the load.
     if (roundWanted && confirmedRound == round) {
       roundWanted = false;
@@ -222,6 +242,25 @@ public final class Leader implements Role {
       progress.silentTicks = 0;
     }
     return progress;
+  }
+
+  /** Whether enough other followers are further on. One that stalls is so overtaken. */
+  private boolean mayWait(Member member, Progress progress) {
+    if (!thrifty
+        || !voters.contains(member)
+        || log.lastIndex() - progress.next >= WAITING_ENTRIES_MAX) {
+      return false;
+    }
+    int ahead = 0;
+    boolean before = true;
+    for (Member voter : voters) {
+      Progress other = others.get(voter);
+      before &= !voter.equals(member);
+      if (other != null && other.match + (before ? 1 : 0) > progress.match) {
+        ahead++;
+      }
+    }
+    return ahead >= voters.size() / 2;
   }
 
   private void replicate(Member member, Progress progress) {
