@@ -77,7 +77,7 @@ final class GraphCheck {
       }
     }
     Iterator<@Nullable ByteString> values =
-        new Lookups(gateway).values(to, Lists.transform(demands, Demand::key), deadline);
+        new Lookups(gateway, true).values(to, Lists.transform(demands, Demand::key), deadline);
     for (Demand demand : demands) {
       ByteString found = values.next();
       ByteString key = demand.cause().key();
@@ -99,7 +99,7 @@ final class GraphCheck {
         remains.add(Spans.entity(Keys.entity(change.key()), Part.PROP, Part.IN));
       }
     }
-    for (SpanReader reader = new Lookups(gateway).reader(to, remains, deadline);
+    for (SpanReader reader = new Lookups(gateway, true).reader(to, remains, deadline);
         reader.hasNext(); ) {
       reader.next(
           (span, page) ->

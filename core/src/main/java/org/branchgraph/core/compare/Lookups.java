@@ -43,11 +43,18 @@ public final class Lookups {
   private record Found(JointKeys keys, List<@Nullable Page> pages) {}
 
   private final Gateway gateway;
+  private final boolean uncached;
   private final Gate turns = new Gate(TURNS_AT_ONCE, Integer.MAX_VALUE);
   private final Map<View, Batcher<Wanted, Found>> joint = new HashMap<>();
 
   public Lookups(Gateway gateway) {
+    this(gateway, false);
+  }
+
+  /** Uncached, {@link #values} and {@link #reader} show what is really stored. */
+  Lookups(Gateway gateway, boolean uncached) {
     this.gateway = gateway;
+    this.uncached = uncached;
   }
 
   /**
@@ -91,6 +98,9 @@ public final class Lookups {
   }
 
   private Function<List<Span>, List<Page>> source(View view, Deadline deadline) {
+    if (uncached) {
+      return spans -> gateway.reader().readUncached(view, spans, deadline);
+    }
     return spans ->
         view.layers().isEmpty()
             ? Collections.nCopies(spans.size(), Pages.EMPTY)

@@ -62,7 +62,7 @@ final class LayerScan {
 
   /** Rows have only the newest version of each record. */
   static boolean canUseRows(ReadRequest request) {
-    return !request.getHistory() && !request.getSuperseded();
+    return !request.getHistory() && !request.getSuperseded() && !request.getUncached();
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */

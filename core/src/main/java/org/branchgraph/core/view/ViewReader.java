@@ -4,6 +4,8 @@ import static org.branchgraph.core.shard.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.Router.Patience.PATIENT;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.core.catalog.Branch;
@@ -50,6 +52,19 @@ public final class ViewReader {
       own.setCatalogVersion(0);
     }
     return inherited.under(readLayer(own.build(), deadline).getPagesList());
+  }
+
+  /** As {@link #read}, but from the replicas' stores and never from a cache. */
+  public List<Page> readUncached(View view, List<Span> spans, Deadline deadline) {
+    List<Page> pages = new ArrayList<>(Collections.nCopies(spans.size(), Pages.EMPTY));
+    for (Layer layer : view.layers().reversed()) {
+      ReadReply reply =
+          readLayer(layer.request(spans, 0, false).setUncached(true).build(), deadline);
+      for (int i = 0; i < pages.size(); i++) {
+        pages.set(i, Pages.visible(reply.getPages(i), pages.get(i)));
+      }
+    }
+    return pages;
   }
 
   /** Visits every live record of a span, however large. The visitor may wait. */

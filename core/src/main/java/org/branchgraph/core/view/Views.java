@@ -16,6 +16,7 @@ import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Router;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,17 @@ public final class Views {
     if (find.apply(catalog.view()) == null) {
       return find.apply(catalog.refresh(deadline));
     }
-    long patience = Math.min(NAME_REFRESH_MILLIS, deadline.millisLeft() / 2);
-    return find.apply(catalog.refreshIfReachable(deadline.within(patience)));
+    // A catalog that is only slow is waited for: the name may have passed to another branch.
+    Deadline patience = deadline.within(deadline.millisLeft() / 2);
+    while (true) {
+      try {
+        return find.apply(catalog.refresh(patience.within(NAME_REFRESH_MILLIS)));
+      } catch (Failure failure) {
+        if (!catalog.isInReach() || patience.millisLeft() <= Deadline.LONGEST_PAUSE_MILLIS) {
+          return find.apply(catalog.view());
+        }
+      }
+    }
   }
 
   /** Holds every commit acknowledged before this call, and no commit can join it later. */
