@@ -52,7 +52,7 @@ public final class Gateway {
     this.router = router;
     admission = new Admission(largeEdits);
     replicaRoom = new ReplicaRoom(rpc, router);
-    views = new Views(router, catalog, clock);
+    views = new Views(rpc, router, catalog, clock);
     reader = new ViewReader(router, cache);
     outcomes = new Outcomes(router);
     fallbacks = new Fallbacks(rpc, router, catalog);

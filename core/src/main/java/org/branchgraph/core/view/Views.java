@@ -14,6 +14,9 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -31,11 +34,13 @@ public final class Views {
 
   private static final long NAME_REFRESH_MILLIS = 1000;
 
+  private final Rpc rpc;
   private final Catalog catalog;
   private final Clock clock;
   private final Barriers barriers;
 
-  public Views(Router router, Catalog catalog, Clock clock) {
+  public Views(Rpc rpc, Router router, Catalog catalog, Clock clock) {
+    this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
     barriers = new Barriers(router, catalog, clock);
@@ -78,11 +83,18 @@ public final class Views {
       try {
         return find.apply(catalog.refresh(patience.within(NAME_REFRESH_MILLIS)));
       } catch (Failure failure) {
-        if (!catalog.isInReach() || patience.millisLeft() <= Deadline.LONGEST_PAUSE_MILLIS) {
+        if (isCutOffFromCatalog() || patience.millisLeft() <= Deadline.LONGEST_PAUSE_MILLIS) {
           return find.apply(catalog.view());
         }
       }
     }
+  }
+
+  private boolean isCutOffFromCatalog() {
+    Shard group = catalog.view().get(Table.CATALOG_GROUP, "0");
+    return group == null
+        || 2 * group.getMembersList().stream().filter(each -> rpc.reaches(each.getNode())).count()
+            <= group.getMembersCount();
   }
 
   /** Holds every commit acknowledged before this call, and no commit can join it later. */
