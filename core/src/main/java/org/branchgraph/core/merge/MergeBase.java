@@ -179,7 +179,7 @@ final class MergeBase {
   /** After a stamp that is not kept, pruning may have removed all trace of a deletion. */
   private boolean startsWhole(Stretch stretch, View holder) {
     Layer inherited = Delta.layerOf(holder, stretch.layer().id());
-    return stretch.since() == 0
+    return stretch.since() <= stretch.branch().getForkedAt()
         || (inherited != null && inherited.stamp() == stretch.since())
         || stored.holds(stretch.branch(), stretch.since());
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,6 +24,8 @@ import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
 
 /**
  * Works out which merged snapshots can still become a base, from one version of the catalog. A pin
@@ -174,7 +177,22 @@ final class PinSweep {
     kept.stream()
         .filter(pin -> inUse.contains(pin.target()))
         .forEach(pin -> takers.put(pin.source(), pin.target()));
+    shareAmongCopies(takers);
     return takers;
+  }
+
+  /** A deleted branch may lie in several copies, as after a restore from several backups. */
+  private void shareAmongCopies(SetMultimap<Integer, Integer> takers) {
+    Descents descents = new Descents(catalog);
+    SetMultimap<GlobalBranch, Integer> copies = HashMultimap.create();
+    catalog
+        .branches()
+        .filter(each -> Descents.isCopied(each) && isGone(each.getId()))
+        .forEach(each -> copies.put(GlobalBranch.of(descents.of(each).getOwn(0)), each.getId()));
+    for (Collection<Integer> ofOne : copies.asMap().values()) {
+      List<Integer> all = ofOne.stream().flatMap(copy -> takers.get(copy).stream()).toList();
+      ofOne.forEach(copy -> takers.putAll(copy, all));
+    }
   }
 
   /** A branch that is gone is no base any more once its takers have it from each other. */

@@ -9,7 +9,7 @@ public record GlobalBranch(long cluster, int id) {
     return new GlobalBranch(snapshot.getCluster(), snapshot.getBranch());
   }
 
-  static GlobalBranch of(Descent.Segment segment) {
+  public static GlobalBranch of(Descent.Segment segment) {
     return new GlobalBranch(segment.getCluster(), segment.getBranch());
   }
 

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.branchgraph.api.Descent;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
@@ -54,6 +53,9 @@ final class Planner {
     long mirrored;
 
     long furthest;
+
+    /** The stamp at which the last backup had it, if this one is not asked for it; else 0. */
+    long backedUp;
 
     Subject(Branch branch, View inherited) {
       this.branch = branch;
@@ -114,11 +116,12 @@ final class Planner {
    *
    * @param kept other snapshots to send, with when each came to be needed
    */
-  List<SyncPlan.Wave> forFiles(long since, Predicate<Branch> everSent, Map<Snapshot, Long> kept) {
+  List<SyncPlan.Wave> forFiles(long since, boolean backup, Map<Snapshot, Long> kept) {
     for (Subject subject : subjects.values()) {
       Branch branch = subject.branch;
       boolean had =
-          branch.getParent() == 0 || (branch.getForkedAt() < since && everSent.test(branch));
+          branch.getParent() == 0
+              || (branch.getForkedAt() < since && SyncPins.everSent(catalog, branch));
       if (since != 0 && subject.goal != 0 && had) {
         if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
           throw EXPIRED.because(
@@ -136,6 +139,11 @@ final class Planner {
             subject.stops.add(snapshot.getStamp());
           }
         });
+    for (Subject subject : subjects.values()) {
+      if (backup && subject.goal == 0 && SyncPins.isInFilesAt(catalog, subject.branch, since)) {
+        subject.backedUp = since;
+      }
+    }
     return plan();
   }
 
@@ -146,15 +154,24 @@ final class Planner {
       if (subject.goal > subject.mirrored) {
         subject.stops.add(subject.goal);
       }
-      if (!subject.stops.isEmpty()) {
-        UnfinishedRun.Builder run =
-            UnfinishedRun.newBuilder().setRun(described(subject, run(subject)));
-        add(
-            2 * subject.inherited.layers().size() + 1,
-            run.addMissing(Range.getDefaultInstance()).build());
+      int wave = 2 * subject.inherited.layers().size();
+      if (subject.backedUp != 0) {
+        // A copy that started afresh would not show whether it has commits beyond the earlier one.
+        addRun(wave, subject, subject.stops.headSet(subject.backedUp, true));
+        subject.stops.headSet(subject.backedUp, true).clear();
+        subject.furthest = subject.backedUp;
       }
+      addRun(wave + 1, subject, subject.stops);
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
+  }
+
+  private void addRun(int wave, Subject subject, NavigableSet<Long> stops) {
+    if (!stops.isEmpty()) {
+      UnfinishedRun.Builder run =
+          UnfinishedRun.newBuilder().setRun(described(subject, run(subject, stops)));
+      add(wave, run.addMissing(Range.getDefaultInstance()).build());
+    }
   }
 
   /** Lists the ancestors wherever the parent of the run's copy would not tell them. */
@@ -174,9 +191,9 @@ final class Planner {
     return run.setDescent(descent).addAllPredecessors(Runs.predecessors(catalog));
   }
 
-  private Run.Builder run(Subject subject) {
+  private Run.Builder run(Subject subject, NavigableSet<Long> stops) {
     SourceBranch identity = Runs.identity(cluster, subject.branch);
-    Run.Builder run = Run.newBuilder().setBranch(identity).addAllStops(subject.stops);
+    Run.Builder run = Run.newBuilder().setBranch(identity).addAllStops(stops);
     if (subject.goal != 0) {
       run.setName(subject.branch.getName());
     }
@@ -187,7 +204,7 @@ final class Planner {
       return run;
     }
     Subject parent = subject(subject.inherited.top().id());
-    long base = baseIn(parent, subject.inherited.stamp(), subject.stops.first());
+    long base = baseIn(parent, subject.inherited.stamp(), stops.first());
     return base == 0 ? run : run.setBase(Runs.identity(cluster, parent.branch)).setBaseStamp(base);
   }
 

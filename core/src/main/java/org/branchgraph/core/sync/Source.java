@@ -103,8 +103,7 @@ final class Source {
     List<SyncPlan.Wave> waves =
         request.hasHoldings()
             ? planner.forPartner(request.getHoldings())
-            : planner.forFiles(
-                request.getSince(), branch -> SyncPins.everSent(catalog, branch), kept);
+            : planner.forFiles(request.getSince(), request.getBackup(), kept);
     SyncPins pins = new SyncPins(update, request.getHoldings());
     waves.forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
     return plan.addAllWaves(waves).build();

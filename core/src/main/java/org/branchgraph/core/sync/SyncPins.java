@@ -68,6 +68,12 @@ final class SyncPins {
     return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
   }
 
+  /** Whether an export or a backup took the branch up to just this stamp, which is still kept. */
+  static boolean isInFilesAt(CatalogView catalog, Branch branch, long stamp) {
+    String key = branch.getId() + OWNER + FILES + BASE + HexFormat.of().toHexDigits(stamp);
+    return catalog.get(Table.PINS, key) != null;
+  }
+
   /** Whether this is the key of a pin for a partner that is synced directly. */
   static boolean isForPartner(String key) {
     return Pins.isOwnedBy(key, OWNER) && !Pins.isOwnedBy(key, OWNER + FILES);

@@ -72,6 +72,64 @@ class RestoreTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void parentDeletedBetweenBackupsAddsNoBase(boolean olderForkMerged, boolean aged) {
+    play(
+        1,
+        home -> {
+          home.fork("main", "old");
+          home.fork("main", "other");
+          home.set("old", "r0", 7);
+          home.merge("old", "main");
+          home.fork("old", "early");
+          home.backUp();
+          if (olderForkMerged) {
+            home.set("early", "gauge", 1);
+            home.merge("early", "other");
+          }
+          home.fork("old", "a");
+          home.delete("old");
+          home.fork("a", "b");
+          home.set("main", "r1", 8);
+          home.merge("main", "b");
+          home.set("b", "r1", 9);
+          home.merge("main", "a");
+          home.backUp();
+
+          History restored = home.restored("restored");
+          if (aged) {
+            restored.age();
+          }
+          restored.merge("b", "main");
+          restored.merge("a", "main");
+          assertThat(restored.stored("main")).containsEntry("r1", 9L);
+          restored.site.assertSound();
+        });
+  }
+
+  @Test
+  void branchDeletedBetweenBackupsStaysTheBaseOfThoseThatTookIt() {
+    play(
+        1,
+        home -> {
+          List.of("old", "a", "b").forEach(name -> home.fork("main", name));
+          home.set("old", "r0", 7);
+          home.merge("old", "a");
+          home.backUp();
+          home.set("old", "r1", 8);
+          home.merge("old", "b");
+          home.delete("old");
+          home.backUp();
+
+          History restored = home.restored("restored");
+          restored.age();
+          restored.set("a", "r0", 9);
+          restored.merge("a", "b");
+          restored.site.assertSound();
+        });
+  }
+
   @Test
   void tagsProtectionAndTimesToLiveComeBack() {
     play(
