@@ -40,7 +40,8 @@ With one node cut off from a shard's leader, while a third reaches both, that no
 ## Seeds
 
 Of 1,813 fresh campaign seeds (1,183 from 100000 shortly before 7d23b3b, and 630 from 200000 on it), three failed. Seed 200525
-is mended above. In 100305 and 200524 a merge in a restored cluster reported fewer conflicts than the model; that is open.
+is mended above. In 100305 and 200524 a merge in a restored cluster reported fewer conflicts than the model. Other seeds
+with that symptom were traced to backups that left out commits without a change, which is mended; these two no longer replay.
 
 Three folders that release 0.1.0 wrote under load, killed on all four nodes while replicas were being copied, opened with all
 14,394 acknowledged commits, and `check` found nothing. Whether a kill fell inside an install or a joint change is not known;
