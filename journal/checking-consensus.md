@@ -43,6 +43,12 @@ Of 1,813 fresh campaign seeds (1,183 from 100000 shortly before 7d23b3b, and 630
 is mended above. In 100305 and 200524 a merge in a restored cluster reported fewer conflicts than the model. Other seeds
 with that symptom were traced to backups that left out commits without a change, which is mended; these two no longer replay.
 
+On 6b6ea9e, 9,998 of the 10,000 seeds from 300000 passed. Neither failure broke a rule of consensus or lost a commit:
+
+- In 302522 a weak read lacked a commit of 6.5 s before, while its `snapshot_age` said at most 5 s. Two of three nodes had just restarted, one with a
+  wrong clock, and the third was frozen. Probably the two agreed on a time that trailed.
+- In 307640 a restore was refused, because the backup's stamps were ahead of the new cluster's clock.
+
 Three folders that release 0.1.0 wrote under load, killed on all four nodes while replicas were being copied, opened with all
 14,394 acknowledged commits, and `check` found nothing. Whether a kill fell inside an install or a joint change is not known;
 `EntryLogTest` stages both.

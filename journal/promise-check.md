@@ -106,3 +106,8 @@ drop changes too, and such merges now [take turns](merge.md#merges-that-cross).
 | One writer that set three hot entities without reading them cut strong transfers from 488 to 171 a second. No answer was wrong. | Probably its prepare on one shard and a turn on another waited for each other. | A prepare waits only briefly for a turn. The check did not time this again. |
 | Ten weak reads missed their client's own commits, 0.2 to 0.6 s after a cut between two nodes was lifted. They lagged up to 0.71 s. | The first guess was that the judge counts the cluster as connected too early. But a node that had lost only a shard's leader dropped back at once, though a follower within its reach was about to be fresh enough. | It now waits for a follower that keeps up. `aNodeThatHasLostOnlyTheLeaderStillShowsAClientItsOwnCommits` failed on 12 of 12 seeds before. In a run of about 20 such cuts on each commit, the misses fell from 57 to 2. |
 | Those two came 0.6 s after a cut was lifted, returned within 11 ms, and lagged up to 0.18 s. Both had a timeout of 0.9 s. | From reading the code: that wait needed over 100 ms of patience, and such a client's first try has 84 ms. So would any with a timeout of up to about 1 s. | Since db35a95 such a first try fails and is repeated. The same test covers it. One run of 18 such cuts broke the rule nowhere, and the misses during the cuts, which the judge allows, fell from 396 to 2. |
+
+## The check in the repository
+
+`torture promises` on 6b6ea9e, with seed 1771982841, judged 170,933 transactions under 25 faults, with 194 forks, 718 syncs and 14 backups.
+Every promise held. It ran on three nodes of one machine, so without moves or real power loss.
