@@ -10,6 +10,7 @@ import org.branchgraph.raft.consensus.Leader;
  */
 final class Thrift {
   private static final long PROMPT_MILLIS = 10;
+  private static final int BUSY_STREAK = 4;
   private static final long CLOSE_NANOS = Driver.TICK_MILLIS * 1_000_000;
   private static final long PAUSE_NANOS = 2 * CLOSE_NANOS;
 
@@ -17,6 +18,7 @@ final class Thrift {
   private final Lane lane;
   private final Runnable wake;
   private long appendedNanos;
+  private int streak;
   private long pausedUntilNanos;
   private long lastIndex;
   private boolean watching;
@@ -31,8 +33,12 @@ final class Thrift {
 
   void appended(long index) {
     long now = lane.nanos();
-    boolean thrifty = now - appendedNanos < CLOSE_NANOS && now - pausedUntilNanos > 0;
+    streak = now - appendedNanos < CLOSE_NANOS ? Math.min(streak + 1, BUSY_STREAK) : 0;
+    boolean busy = streak == BUSY_STREAK;
+    boolean thrifty = busy && now - pausedUntilNanos > 0;
     leader.setThrifty(thrifty);
+    // No next entry will soon tell a quiet group's followers, who need the commit for their reads.
+    leader.setAnnouncing(!busy);
     appendedNanos = now;
     lastIndex = index;
     if (thrifty && !watching) {

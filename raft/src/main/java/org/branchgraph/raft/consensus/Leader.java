@@ -41,6 +41,7 @@ public final class Leader implements Role {
   private long confirmedRound;
   private boolean roundWanted;
   private boolean thrifty;
+  private boolean announcing;
 
   /** For how long the others have committed entries that its own disk lacks. */
   private int outrunTicks;
@@ -94,6 +95,11 @@ public final class Leader implements Role {
    */
   public void setThrifty(boolean value) {
     thrifty = value;
+  }
+
+  /** An announcing leader tells followers of each commit at once, not with its next message. */
+  public void setAnnouncing(boolean value) {
+    announcing = value;
   }
 
   /** Replicates to a member that is no voter, until another is named or none. */
@@ -194,6 +200,9 @@ public final class Leader implements Role {
         (member, progress) -> {
           if (!mayWait(member, progress)) {
             replicate(member, progress);
+          }
+          if (announcing && progress.announced < Math.min(commit, progress.match)) {
+            sendHeartbeat(member, progress);
           }
         });
     // One round at a time, so that rounds grow with the load.
@@ -300,14 +309,16 @@ public final class Leader implements Role {
   }
 
   private void sendHeartbeats() {
-    others.forEach(
-        (member, progress) -> {
-          Heartbeat.Builder heartbeat =
-              Heartbeat.newBuilder()
-                  .setCommit(Math.min(commit, progress.match))
-                  .setRound(confirmedRound < round ? round : 0);
-          outbox.send(member, message().setHeartbeat(heartbeat).build());
-        });
+    others.forEach(this::sendHeartbeat);
+  }
+
+  private void sendHeartbeat(Member member, Progress progress) {
+    progress.announced = Math.min(commit, progress.match);
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setCommit(progress.announced)
+            .setRound(confirmedRound < round ? round : 0);
+    outbox.send(member, message().setHeartbeat(heartbeat).build());
   }
 
   private void trackMembers() {

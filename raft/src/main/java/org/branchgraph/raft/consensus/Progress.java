@@ -23,6 +23,9 @@ final class Progress {
   /** Its log is durably the leader's up to here. */
   long match;
 
+  /** The commit index of the last heartbeat that it was sent. */
+  long announced;
+
   long next;
 
   /** The last round of heartbeats that it has answered. */
