@@ -15,6 +15,9 @@ public interface Catalog {
   /** Whether this node has heard from the catalog within the last few seconds. Never waits. */
   boolean isInReach();
 
+  /** Whether this node has heard from the catalog since it started. Never waits. */
+  boolean wasEverInReach();
+
   /** Waits for a view with every update that was acknowledged before this call. */
   CatalogView refresh(Deadline deadline);
 

@@ -72,6 +72,10 @@ public final class CatalogService {
     return feed.isFresh(nanos);
   }
 
+  boolean wasEverFed() {
+    return feed.wasEverFresh();
+  }
+
   Edition edition() {
     return copy.current();
   }

@@ -30,6 +30,7 @@ final class Feed {
   private final Ledger copy;
   private final CatalogService service;
   private volatile Deadline freshUntil;
+  private volatile boolean everFresh;
 
   Feed(Rpc rpc, Ledger copy, CatalogService service) {
     this.rpc = rpc;
@@ -43,6 +44,10 @@ final class Feed {
   /** Any lane may ask, with its own reading of the time. */
   boolean isFresh(long nanos) {
     return nanos < freshUntil.nanos();
+  }
+
+  boolean wasEverFresh() {
+    return everFresh;
   }
 
   /** A copy that is not fed itself sends its children elsewhere. */
@@ -77,6 +82,7 @@ final class Feed {
         service.ask(parent, POLL_COPY, null, deadline);
       }
       freshUntil = lane.deadline(Ledger.POLL_MILLIS);
+      everFresh = true;
     }
   }
 

@@ -21,6 +21,11 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   }
 
   @Override
+  public boolean wasEverInReach() {
+    return service.wasEverFed();
+  }
+
+  @Override
   public CatalogView refresh(Deadline deadline) {
     lane.on(
             control,

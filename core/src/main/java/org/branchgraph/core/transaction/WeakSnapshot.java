@@ -168,6 +168,10 @@ final class WeakSnapshot implements Snapshot {
     if (stamp == 0) {
       // Until then its clock is as old as its disk, and would pass a stale stamp as recent.
       gateway.clock().requireAgreed();
+      if (!gateway.catalog().wasEverInReach()) {
+        // Nodes that restart together may agree on a time that trails, until the catalog works.
+        gateway.catalog().refresh(deadline);
+      }
       takenAt = gateway.clock().now();
     }
     long beforeMerge = layers.branch().getReadableUntil();
