@@ -23,4 +23,5 @@ The beat is 4 ms, and a node's lanes share its phase, so that their entries shar
 ## What it costs
 
 At 342 commits a second for each of 18 nodes, the median weak edit takes 4.8 to 5.0 ms, against an aim of 4. Waiting clients are
-slowed for 0.1 s in every 2.4 s, by the trial. The beat's own share of the night's gain was not measured apart from packing.
+slowed for 0.1 s in every 2.4 s, by the trial. Sixteen of them get only 0.64 of release 0.1.0's rate, at a lower cost for each commit.
+Whether the beat or the packing causes that is not known. The beat's own share of the night's gain was not measured apart from packing.

@@ -46,7 +46,8 @@ with that symptom were traced to backups that left out commits without a change,
 On 6b6ea9e, 9,998 of the 10,000 seeds from 300000 passed. Neither failure broke a rule of consensus or lost a commit:
 
 - In 302522 a weak read lacked a commit of 6.5 s before, while its `snapshot_age` said at most 5 s. Two of three nodes had just restarted, one with a
-  wrong clock, and the third was frozen. Probably the two agreed on a time that trailed.
+  wrong clock, and the third was frozen. Probably the two agreed on a time that trailed. A node now serves weak reads only once the
+  catalog has answered it, and the seed passes.
 - In 307640 a restore was refused, because the backup's stamps were ahead of the new cluster's clock.
 
 Three folders that release 0.1.0 wrote under load, killed on all four nodes while replicas were being copied, opened with all

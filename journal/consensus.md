@@ -43,5 +43,7 @@ Strong transactions took 6 ms in the median against 9.5, and weak edits 4.8 agai
 
 - A first comparison showed no difference at all (320 against 315 in the median). Packing did not yet hold under the load, and the
   JIT compiler took over a third of the processor time, so consensus was not what it measured.
+- Followers were thought not to need prompt news of a commit. But a node that was cut off just after a fork could not read what the fork
+  inherits, in 5 of 18 tries. Quiet groups now tell them at once. The comparisons above were made before that.
 - Removing threads alone was expected to pay. It saved 40% of the wake-ups but only a twelfth of the cost, since syncs and
   the compiler remained.
