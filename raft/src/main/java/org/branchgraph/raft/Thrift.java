@@ -34,11 +34,8 @@ final class Thrift {
   void appended(long index) {
     long now = lane.nanos();
     streak = now - appendedNanos < CLOSE_NANOS ? Math.min(streak + 1, BUSY_STREAK) : 0;
-    boolean busy = streak == BUSY_STREAK;
-    boolean thrifty = busy && now - pausedUntilNanos > 0;
+    boolean thrifty = streak == BUSY_STREAK && now - pausedUntilNanos > 0;
     leader.setThrifty(thrifty);
-    // No next entry will soon tell a quiet group's followers, who need the commit for their reads.
-    leader.setAnnouncing(!busy);
     appendedNanos = now;
     lastIndex = index;
     if (thrifty && !watching) {

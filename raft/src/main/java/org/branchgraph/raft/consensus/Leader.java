@@ -41,7 +41,6 @@ public final class Leader implements Role {
   private long confirmedRound;
   private boolean roundWanted;
   private boolean thrifty;
-  private boolean announcing;
 
   /** For how long the others have committed entries that its own disk lacks. */
   private int outrunTicks;
@@ -92,14 +91,10 @@ public final class Leader implements Role {
   /**
    * A thrifty leader sends new entries at once only to as many followers as a commit needs. The
    * others get them in batches, at the latest with the next tick, which saves most of their syncs.
+   * Any other leader also tells followers of each commit at once, since their reads need it.
    */
   public void setThrifty(boolean value) {
     thrifty = value;
-  }
-
-  /** An announcing leader tells followers of each commit at once, not with its next message. */
-  public void setAnnouncing(boolean value) {
-    announcing = value;
   }
 
   /** Replicates to a member that is no voter, until another is named or none. */
@@ -201,7 +196,7 @@ public final class Leader implements Role {
           if (!mayWait(member, progress)) {
             replicate(member, progress);
           }
-          if (announcing && progress.announced < Math.min(commit, progress.match)) {
+          if (!thrifty && progress.announced < Math.min(commit, progress.match)) {
             sendHeartbeat(member, progress);
           }
         });
