@@ -23,3 +23,8 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | Two-cluster merges: every edit also wrote to `root`, so that none cancelled out | Weakened, now restored | 1,200 seeds pass without that write. |
 | Two-cluster merges: a "bases differ" conflict is allowed where Git has none | Needed, now narrower | Without it, 2 of 1,200 seeds fail: a mirror lacks the stamps between syncs, a stated limit. It excused every fact of such a merge, and now only the one so reported. |
 | `ReadingTest`: an object inside a list is refused, where any object was | The promise changed | Import flattens nested columns. |
+
+## Not yet read independently
+
+`torture` now waits 5 s after it has created its entities. Before, another client's first weak read could lack them, which P4 allows, and
+the harness reported that as a surprise. No limit or judge changed.

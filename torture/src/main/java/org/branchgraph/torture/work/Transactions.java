@@ -1,5 +1,6 @@
 package org.branchgraph.torture.work;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -59,6 +60,8 @@ public final class Transactions implements AutoCloseable {
     Branch main = database.branch("main");
     Patience.commit(main, longList::create);
     shelf.add(main, Patience.commit(main, cells::create));
+    // P4 lets other clients' weak reads lack these commits for so long.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
   }
 
   /**
