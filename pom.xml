@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.branchgraph</groupId>
   <artifactId>branchgraph-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Branchgraph, a distributed graph store with branches.</description>
 
@@ -17,20 +17,20 @@
 
   <modules>
     <module>api</module>
-    <module>client</module>
-    <module>pump</module>
-    <module>core</module>
-    <module>storage</module>
-    <module>transport</module>
-    <module>raft</module>
-    <module>server</module>
-    <module>console</module>
-    <module>local</module>
-    <module>files</module>
-    <module>bench</module>
-    <module>torture</module>
-    <module>sim</module>
-    <module>cli</module>
+    <module>server/core</module>
+    <module>server/raft</module>
+    <module>server/storage</module>
+    <module>server/transport</module>
+    <module>server/console</module>
+    <module>server/node</module>
+    <module>clients/java</module>
+    <module>tools/pump</module>
+    <module>tools/files</module>
+    <module>tools/local</module>
+    <module>tools/bench</module>
+    <module>tools/torture</module>
+    <module>tools/sim</module>
+    <module>tools/cli</module>
   </modules>
 
   <properties>
@@ -206,6 +206,11 @@
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
         <version>4.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.arrow</groupId>
+        <artifactId>arrow-format</artifactId>
+        <version>18.3.0</version>
       </dependency>
       <dependency>
         <groupId>dev.hardwood</groupId>

@@ -1,5 +1,7 @@
 # What collection costs the commits
 
+> Partly replaced. Marks and pruning now [read only what has changed](incremental-collection.md), an option that is rejected below.
+
 ## Problem
 
 With passes back to back and a retention of 10 s, the night at 15,000 commits a second took 221 CPU seconds

@@ -1,5 +1,7 @@
 # Batching by the latency budget
 
+> Replaced. Clients now say whether they wait, and the trial is gone: see [pace.md](pace.md).
+
 ## The problem
 
 A log entry costs far more than a command in it. A lane that gets commits at a fixed rate can gather them for a few

@@ -15,10 +15,8 @@ some ten thousand forks a stale handle committed into an unrelated branch.
 Calls that take a name get the pair as text, `@id.generation`, in the same field. No name can hold an `@`, and one
 look-up serves tags, merges, digests, tables and sync, so no request message but three needed a new field.
 
-**Released clients** send no generation. For names the server can do nothing. For ids, a list of freed ids would
-grow with the rate of forks. Instead an id's remainder modulo 1,021 is the horizon divided by the retention. An id is
-freed only after the horizon has moved by a retention, so it cannot be drawn for about 1,020 more: nearly three years by default.
-A crowded range falls back to any id.
+**Clients of the first release** send no generation. At first each era of the horizon drew ids of its own remainder modulo 1,021, which kept such
+a client from meeting another branch for about three years. That served nobody else, so it is gone, and those clients are told to upgrade.
 
 **`resolve()`** still answers for a deleted branch whose records exist. `NotFound` there would hide a commit that
 a fork or an undeletion can show. For the same reason `commit()` never passes on a `NotFound` from its own resolving.

@@ -1,5 +1,7 @@
 # The catalog: guarded updates on a copy
 
+> Extended. A client's change now [acts once](catalog-changes.md), by a ticket and a stored receipt.
+
 ## The problem
 
 Forks, tags, tokens, the collector's horizon, sync's job state and shard moves all need a small

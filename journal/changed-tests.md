@@ -11,7 +11,9 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | `OverloadTest`: 15 MiB of content and a 9 MiB link, for a 33 MiB prop | As strict | Props are limited to 16 MiB. A link is stored twice, so the size is the same. |
 | `PassTest`: long ids in two scenes; `Scene`'s budget in bytes | The promise changed | A cycle whose records do not fit in memory now goes, which a new test demands. 100,000 records of 600 bytes are the same budget. |
 | `RevivalTest` waits for a stamp that is ahead of the clock | As strict | Without the wait, 2 of 4 seeds defer nothing since the garbage is not due yet. None removes it. |
-| `InheritedReadsTest` waits 300 ms after a fork | Narrowed; the test is new | Without the wait, a read beside a slow replica takes 630 ms against a bound of 500 in 3 of 4 seeds. Followers cannot stand in before the next heartbeat. |
+| `InheritedReadsTest` waited 300 ms after a fork | Narrowed, now restored | Followers could not stand in before the next heartbeat. They now hear of a commit at once, and the wait, which would hide a return of that fault, is gone. |
+| `torture` lost the forgery "a merge that prefers the other side" (9388197) | Weakened, now restored | A starved run may have no conflict to doctor. `VerdictTest.findsAMergeThatPrefersTheOtherSide` shows the judge both wrong outcomes on a fixed history. |
+| `torture` waits 5 s after it has created its entities | As strict | Another client's first weak read could lack them, which P4 allows. The wait precedes the load, and no limit or judge changed. |
 | `AbsentWitnessTest` starts the restored node once, and deletes all seals | As strict | That restore is now detected, so more traces must go to reach the same scene. |
 | `ElectionsTest` is gone; `EntryLogTest` and `SnapshotTest` are rewritten | As strict | They tested an adapter to the former Raft library. `ElectionTest` and `DurabilityTest` cover turns, pre-votes and stored votes. |
 | `SimReplicationTest` and the campaign's judge | Stricter | Real consensus, stuck disks, and a client's own commits also under faults. |
@@ -24,7 +26,172 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | Two-cluster merges: a "bases differ" conflict is allowed where Git has none | Needed, now narrower | Without it, 2 of 1,200 seeds fail: a mirror lacks the stamps between syncs, a stated limit. It excused every fact of such a merge, and now only the one so reported. |
 | `ReadingTest`: an object inside a list is refused, where any object was | The promise changed | Import flattens nested columns. |
 
-## Not yet read independently
+# Tests that changed after 0.2.0
 
-`torture` now waits 5 s after it has created its entities. Before, another client's first weak read could lack them, which P4 allows, and
-the harness reported that as a surprise. No limit or judge changed.
+A model that wrote none of the changes below, but for the last section's, read each against the old test.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `PackingTest`: a handover may relieve the lane | As strict | The old demand, two leaders, is still made by the new scene in which no follower has room. |
+| `PackingTest`: 40 forks to a lane | The design changed, and narrower | The bound on leaders in a copyset is the same, but it is checked with 188 forks. With 300 on 72 nodes it failed in one seed of two, and no test has that scene. It concerns speed alone. |
+| `BatchingTest`: its clients say whether they wait | Narrower, now restored | The limits stay, and the load beside the waiting clients is stricter. But a loop now keeps its rate only if the client recognises it, which nothing tested in Java. `CallerTest` does. |
+| `RouteTest` | Stricter | Both old assertions stay, at a stated rate. A slow client must now never ask. |
+| `ChunkSetsTest` flips another bit | Hid a fault, now fixed | The old bit turned format 3 into 2, which went unnoticed. The checksum now covers the format, and `ChunkFormatTest` tries every value of every byte. |
+| `MergeHistoryTest`: a kept start of a restored path | As strict | The exception needs a reported conflict below the entity, and excuses only its mark. |
+| `AccessTest`, `RelayTest`, `LocalClusterTest`, the Python faults | Stricter | Each demands the new failure or exit code by name, and keeps its other assertions. |
+| `BranchIdentityTest`, `LargePropsTest`, `test_bulk.py` | The promise changed | What they dropped is now refused, or taken, and that is tested. |
+| `HeapBudgetTest`, `OverloadTest` | As strict | The three cases of the deleted class are there, and no time or limit moved. |
+| `GrpcServerTest` | Narrower, as its entry says | The stand-in draws for a request itself. `OverloadTest` and `SmallHeapTest` show that real nodes do. |
+| `FileCommandsTest`, `ReimportTest`, `ReadingTest`, `OutlineTest` | The promise changed, or as strict | The stopped import now fails before its first write, so stops in the middle rest on `RandomTablesTest`. |
+| `DataFormatTest` | Stricter | The former fixture is kept byte for byte as `1-early`, beside two new ones. |
+| `SimReplicationTest`, `InheritedReadsTest`, `History`, `Studies`, `Garbage`, and all that now take a seed | As strict or stricter | One wait sets up a scene, and the others are gone. |
+
+## An overloaded lane
+
+`PackingTest.anOverloadedLaneIsRelieved...` ignored its seed, and failed on 11 of 30 others. On three nodes it slowed the leader 60 times and
+the followers 18 times, and demanded that the forks end on two leaders. The steward's figures showed why they often did not: the spare follower
+was 13 to 15% busy, and leading was reckoned at 59%. That is just under 85% of the leader's 90%, so by chance a handover fitted, which is the cheaper remedy.
+The new leader then ran at 45%, and no lane was overloaded. So the system was right, and the test demanded one of two right answers.
+
+That scene now demands that the slow node no longer leads all the forks. A new one, at 100 and 60 times, demands the split, since there no follower has room for
+the whole. Both keep the deadlines, the gathering afterwards, and that no write fails. Two other scenes were tried for the split. At 80 and 36 a handover
+still fitted in 1 of 30 seeds. At 80 and 80 the followers were 65 to 85% busy themselves, and the steward rightly left things alone.
+
+## Votes after a start
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `SimReplicationTest.aSnapshotIsSoonAskedForAgain...` also waits until the leader has dropped the laggard's entries | As strict | It assumed that 15 s were enough. In 2 of 20 seeds the leader still had them, so no snapshot was due. The limits after that are the same |
+| The campaign has three more faults, and `torture` too | Stricter | Every seed plays differently |
+
+## Requests of old clients
+
+`BranchIdentityTest.idsThatAreARetentionApartNeverMeet` checked a rule that only protected requests without a generation. Those are now refused,
+which `aRequestWithoutAGenerationIsToldToUpgrade` checks in its place. `LargePropsTest` lost its one assertion on a client that cannot page props.
+
+## Changes to the catalog, and revocation
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `AccessTest` (partition) and `RelayTest` | `RevokeToken` must now fail and name the silent node, where it had to succeed. All later assertions stay | The promise changed |
+| Python, a fork sent to a frozen node had an unknown outcome | A node that is frozen from the start now gives `Unavailable`, and the fork must not exist. A new test freezes it between the ticket and the request, and demands `OutcomeUnknown` and a right `resolve()` | A change is not sent before a node has issued its ticket |
+| `LostChangeTest` | Its scripted node also issues tickets. No assertion changed | The same |
+| The campaign | Has one more user, `LateCopies`, so every seed plays differently | It must generate late and repeated changes |
+
+## A path that starts at a kept entity
+
+`MergeHistoryTest.mergeFromTwoBasesLeavesAWholeGraphAndLosesNothingUnreported` demanded that an entity which no conflict names takes the one side's change.
+But an `unreachable` conflict names the end of the path that `prefer` restores, and that path may start at an entity that the other side had released.
+Seed 17 met this once merges read in another order. The test now expects such an entity to be kept, only if the preferred side keeps it and it leads to the
+conflict's entity, and compares all else as before.
+
+## One memory budget
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `TraversalMemoryTest` is gone, and `HeapBudgetTest` is rewritten | As strict | Their classes were replaced. The three cases (never fits, small beside large, fits later) are in `HeapBudgetTest`, and `AccountsTest` adds random histories. |
+| `OverloadTest`: the dead gateway's booking | As strict | Two commits of 33 MiB now fit in a heap of 2 GiB, so the test first fills the leader's shared quarter. Its assertions and times are unchanged. |
+| `GrpcServerTest`: requests that are held back | Narrower | The front end no longer counts a request once a lane has it, so the stand-in node draws for it. Messages that arrive are still refused by the front end. |
+| `GrpcServerTest`: a message of too many objects | The limit changed | It is now the limit on one request: 4 million empty requests are refused on a heap of 256 MiB, where 2 million were. |
+
+## Frames and restores
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `test_a_frame_that_cannot_be_stored_is_refused` | A column of durations in place of one of timestamps | Timestamps are now taken. `test_columns.py` checks their text |
+| `test_chosen_props_and_empty_frames` | Passes `missing_ok=True` | A prop that no row has is now an error |
+| `ChunkSetsTest.damagedChunkOrUnknownFormatIsRefusedAndChangesNothing` | Flips the third bit of each byte, not the first | The first turns format 3 into 2, which is a known one |
+| `History.restored`, the campaign's studies | Restore through `Restore`, as the command does | Stricter: they no longer delete surplus branches, nor wait for the clock |
+
+## Import
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `FileCommandsTest`: two tests of a stopped import | Replaced by one that stops an import and runs it again, and by the crashes in `RandomTablesTest` | There is no list of finished batches. A second run writes the difference, so it also restores a value that was edited in between |
+| `FileCommandsTest`: a river's `km` | Is demanded on the reach, and must be absent from its link | A column goes to one place |
+| `ReimportTest`: a fraction among integers, and the id `4e+05` | The other rows keep their type, and the id its spelling | The branch decides |
+| `ReadingTest`: parallel links | Their keys follow the order of the rows. `CorrectionTest` demands that reordered rows change nothing | Keys no longer come from props |
+| `ReadingTest`: nested lists in JSON, and `2.0` beside `1.5` | They load as JSON text, and the id stays `2.0`. Null in a flat list is still refused | One cell was two ids |
+| `ParquetTest`: a decimal of 18 digits | Is refused unless an option rounds it | It lost digits |
+
+## Batching, routes and packing
+
+- `BatchingTest` now says which of its clients wait, as real clients do, since the lane no longer finds out by trial. Its limits are the same, and the waiting clients now run beside the patient load, not after it.
+- `RouteTest` gives the route a rate, since a client now uses the leaders only if each would have work.
+- `PackingTest` expects 40 forks to a lane in place of 64. Its numbers of forks or lanes are scaled by that ratio. With 300 forks made one by one on 72 nodes, which I tried first, one seed of two put two leaders in one copyset; that was a fault, since conflicts widened the search into a second round of leaders. It is fixed, and the test has both sizes.
+
+## Caches in `LongEntityTest`
+
+Its three tests of cost ran on seed 1 alone. Once they took a seed, they failed on every seed whose simulated caches hold 32 KiB, less than the entity, and one also where
+a fifth of the store's steps pretend to need the disk. They count what a cache saves, so they now run with ample caches, on three seeds. Their bounds are the same, and
+the test of right answers keeps the poor caches.
+
+## Tables of records
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `RocksStoreTest`: a lane reads no file while the disk is in use | The table is dropped from the page cache first, and the test is skipped where the file system does not let it go | A lane now reads what the page cache has, where it used to read only RocksDB's block cache |
+| `RocksStoreTest`: a small range waits for room, and the guard aborts a compaction | Use the meta column in place of the graph's | Both are about RocksDB's compactions. `RecordsTest` demands the same of merges: none without room, and success later |
+| `RocksStoreTest`: a damaged file | Picks the table of records | There is now a second file |
+| `OverlayTest` | Deleted with its class | No read drains the buffer any more, so there is no limit of steps to test |
+
+## Passes without a mark
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `CostTest.passAfterPassFindsJustWhatIsCutOff` | Takes the count of links from a dry run | A pass may now go without a mark, and then counts none. A dry run uses the same cached scans, and must give the same count |
+| The `pass` probe | Waits a retention before each timed pass, and loads the commits with dry runs | Otherwise it would time passes that do not mark |
+
+## Followers that hear of commits later
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `ManyEditsTest`: the count of props | The weak transaction begins after the stamp that created its entity | It is another client's, so nothing promised it that commit. A follower used to hear of each commit at once, which hid that |
+| `RestTest.readsStayFreshWithoutEntries` | Counts entries from 20 s later, with the same limit | The first round of pruning logs a horizon, which rightly wakes a shard |
+
+## Wall clocks
+
+`AgesTest.aJumpOfTheWallClocksOutlastsTheSmallStepsOfADrift` expected a time that the wall clocks had skipped to give the stamp at which the jump was noticed. That stamp can hold
+commits from after the jump, so the time is now refused, and the test expects the refusal.
+
+`ClockRestartTest` failed on an entity that was missing, even from a snapshot that said it was stale (seed 2407, age 5,001 ms). A missing entity now counts as a lacking commit, and needs an age over 5 s as an old value does.
+
+## Resolving in a storm
+
+`SimBranch.write` persists for 60 s, but gave `resolve` a single timeout of 10 s. In seed 192 of `promisesHoldUnderFaults`, faults on three nodes overlapped for all of those 10 s. It now resolves until its own limit,
+and that seed then passed every check with the same faults.
+
+## The only copy's damage
+
+`ScrubTest.theOnlyCopyIsReportedAndGoesOnServing` waited for `status` to list any problem, and then expected the damage. On a machine with six times as many running threads as cores it went on
+before the scrub had found that, so some other problem had come first. It now waits for the damage itself, for as long as before, and its assertions are the same.
+
+## A second reading before 0.3.0
+
+A model that wrote none of them read the changes to tests since 8b36d3f2, that to `LongEntityTest`, and three new tests that were eased before they landed.
+It ran nothing. The first forms of those three are not in the history, so they are judged against the promises.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `RevivalOfShardsTest`: nodes that were only cut off get 5 s before a client writes | **Weakened, and steps around a known loss** | Without the wait, 7 of 10 seeds [lost acknowledged commits](revival.md), made after the network had healed. It takes `--accept-loss` against the command's warning, and `operations.md` states it. But P1's table in `guarantees.md` does not name commits after a revival, and nothing bounds the window at 5 s. The test shows only that the cluster converges. |
+| `RocksStoreTest`: a damaged file | Narrower | It now damages a table of records, as `ScrubberTest` does. RocksDB's tables still hold the meta column and the keys of content, and no test demands that a scan of a damaged one fails. Both kinds should be tried. |
+| `RocksStoreTest`: a lane waits for no file | Narrower | The assertions stay, but only for records, and it is skipped where the page cache keeps the table or `dd` fails. It is the only test that demands a `CacheMiss` of the real store. |
+| `RocksStoreTest`: the two cases of room | As strict for RocksDB | `RecordsTest` refuses a merge without room and demands it later. It does not take the room away in the middle of one, as the guard's case does. |
+| `CostTest`: links counted by dry runs | Slightly narrower | The counts are as exact, and so are the entities left. A round has one real pass in place of three. `passWithoutAMarkMissesNothing` covers the new shortcut, which can only remove less. |
+| The `pass` probe | Sound, but another load | Every timed pass marks. A dry run marks up to three times and does not prune, so the commits' p99 beside passes is not comparable with earlier figures. |
+| `LongEntityTest` | As strict | The same bounds on three seeds. With caches smaller than the entity, only the answers are checked, and no promise asks for more. |
+| `ManyEditsTest` | As strict as P4 | Another client's weak snapshot may lack a commit for 5 s. The counts stay. |
+| `RestTest`: lag under 1,500 ms, for 600 | As strict as P4 | A shard that is awake closes a stamp once a second, so 600 ms cannot always hold. Reads must still be under 200 ms old, and a follower that is cut off under 1 s behind. |
+| `OperatorTest`: the lost node | Enough | It demands that node's name with an absence that still lasts. It would not notice a live node that is listed beside it. |
+| `ScrubTest` | As strict | The same patience and assertions. The problem that came first was never identified. |
+| `OverlayTest` | Rightly gone | Its class is gone. `RecordsTest` compares reads beside drains with a model. |
+| `PackingTest`, `OverduePreparesTest`, the Python tutorial | Stricter | The old scenes stay. The size that had failed is back, adds are recovered too, and a node dies under the tutorial's pool. |
+
+The other changed files only gain tests.
+
+`TimeOfDayTest.aTimeNearAJumpOfTheWallClocksIsRightOrRefused` allowed an error of 600 ms. It now allows 50, also tries jumps of under a second, and runs for 200 rounds in place of 50.
+
+## Traces of commits
+
+`Scene.awaitStored` no longer counts the empty tombstone that pruning leaves for a branch's last commit ([commit-stamps.md](commit-stamps.md)); three tests of `PruneTest` expected nothing at all to be left.
+`onlyTheLastCommitLeavesATraceAndOnlyUntilTheNext` bounds those instead. `Twins` and `History` became stricter: they no longer excuse `(bases differ)` beside a mirror.

@@ -1,5 +1,7 @@
 # How a client survives its node
 
+> Partly replaced. [overload.md](overload.md) has the present rules for a node that refuses work, and [lock-table.md](lock-table.md) has replaced the turns.
+
 **Problem.** A node holds a transaction's snapshot, and may die or freeze at any moment. The caller
 must still get one of three honest answers, mostly without noticing, and a frozen node looks just
 like a slow request.

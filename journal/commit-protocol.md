@@ -1,5 +1,7 @@
 # The commit protocol: what was left out of the starting design
 
+> Partly replaced. Shards now evaluate [adds and conditions](conditions.md) themselves, and a strong read is proved by [heartbeats](consensus.md), not by a log entry. Idle shards close their stamps [outside the log](rest.md).
+
 Each change below removes a mechanism. They were decided by argument before any code ran; the
 simulation and the fault harness are the evidence that they are safe.
 

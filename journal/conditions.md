@@ -23,6 +23,8 @@ A commit on one shard that meets undecided adds becomes a prepare with one parti
 
 - A newcomer must be tested against the conditions of the undecided prepares too, because their stamps may still rise above its own.
 - A failed condition is a strong read. It is reported only after the next log entry commits, or a deposed leader would fail it on old data.
+- Two adds may commit in another order than they prepared. The one that waits must wake when the other's stamp is learned, and not only when that is logged.
+  At first it did not, and a decision was given up after 2 s. Pipelined adds across shards then [stalled a branch for minutes](promise-check.md#the-check-of-030).
 - Rounding makes the range of a double wider than its two ends. Near a bound such commits wait, and are then judged exactly.
 
 **Integers and doubles are one kind.** `add` mixes them, and a Python user writes `at_least=2` for a level of 3.5.

@@ -1,5 +1,7 @@
 # A consensus of our own
 
+> Extended. Quiet groups now also [send entries only where needed](thrift.md) and no longer announce each commit, and idle ones [rest](rest.md).
+
 ## The problem
 
 At 342 commits a second for each node, a commit cost about 25 wake-ups of threads, most of them inside SOFAJRaft: its intake,

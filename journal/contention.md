@@ -1,6 +1,6 @@
 # Strong transactions on hot entities
 
-The turns described here have been replaced by [one lock table](lock-table.md), and [conditions](conditions.md) now run on the leader.
+> Replaced. The turns described here have given way to [one lock table](lock-table.md), and [conditions](conditions.md) now run on the leader.
 
 **Problem.** Optimistic checks alone collapse on a hot entity. A strong transaction reads whole
 entities, so even a weak write to another prop conflicts with it. In the night mix 3 to 4% of strong

@@ -1,34 +1,69 @@
-# Corrected tables, and files with two readings
+# Corrected tables
 
-**Problem.** Small probes showed imports that ended well and were wrong. A link file gained a row with a
-fraction, its column turned to doubles, and every link came twice. A reach got a new downstream reach and
-flowed to both. A first row was taken for the header, and `1.240` between semicolons for a little over one.
+**Problem.** Imports ended well and were wrong. A link's key was a hash of its props, so two branches that corrected one
+link merged into two links, and a repeated import wiped a prop that was added by hand. A river table's columns were copied
+onto its links, where they went stale and made false conflicts. A column's type came from the file at hand, so a one-row
+correction retyped a prop, and `103.0` was two ids in one file. Each had been patched by itself, in a reconciler, a finder of
+leftovers and a list of finished batches, and the module had doubled to 6,212 lines.
 
-## Knowing what a table loaded
+**The design.** An import is the difference between its rows and the branch. Rows are sorted on disk by id and by ends, each
+is compared with what is stored, and only then is anything written. Refusing, correcting, repeating and resuming are that one computation.
+
+## Which link a row means
 
 | Option | Why not, or why |
 | --- | --- |
-| Store each link's file on the branch | Files get renamed, diff and sync would carry it, and what 0.1.0 loaded has none |
-| Keys that count the rows for each pair of ends | A second file's parallel links would silently overwrite the first's |
-| Name the old file beside the new | Exact, but people correct a table in place |
-| **Compare with the branch, and know an imported link by its key** | Chosen. A key that is the hash of its link's props was made by an import, old or new |
+| A hash of the props, as before | Correcting a link makes another, which a merge cannot know to be the same |
+| Store each link's file on the branch | Files get renamed, diff and sync would carry it, and old graphs have none |
+| Count the rows for each pair of ends, and write blindly | Reordered rows swap their links' props, and a second file overwrites the first |
+| **Count, but first pair the rows with the stored links** | Chosen. Rows take the links that agree with them, and then the rest in order. Old keys need no migration, since pairing ignores keys |
 
-Keys now hash what the props say, so `1`, `1.0` and `"1"` agree. A link under its old key is rewritten under the
-new one, which leaves the graph equal to that of a fresh import.
+A hashed key is the only sign that an old link was imported, and a correction would spoil that sign. So such a link is renamed to `0` when its
+props change, in the same commit. Two forks that both correct it then both write `0`, and conflict.
 
-The comparison cannot always tell a correction from an addition. In a river table it can: the reach's old
-`toid` prop names the link that its row made. We first meant to remove every other link of that type, but a
-second import of the same table with a column of diversions would then have removed the main channels.
-Elsewhere we refuse when there is a sign of a correction, and ask for `--replace` or `--add`. A row that has
-left the table leaves no sign at all, so `--replace-all` has the user say that the files are complete.
+`--replace` takes a table of links for all the links of its sources. We considered leaving a source's unlisted links when the file looks like a partial
+correction, as when it lists only changed rows. But a second run of that file would find its rows unchanged, and remove the rest. So `--update` says it instead.
 
-Reading every source first would bring back the seeks that [creating the entities](import.md#speed) had
-removed. So a sample of 2,000 is read, and the rest only once any turns out to exist. The reading alone made a
-repeated import of 600,000 records take 1.15 to 1.4 times as long, so links and entities that are there unchanged
-are no longer written again. In three alternating runs against 0.1.0's importer, on one node of a busy host, a repeated
-import then took 1.04, 1.13 and 1.04 times as long, and a first import 0.79, 0.93 and 0.91 times.
+We hoped that stable keys would mend merges by themselves. They do not when a reach is led to two different reaches, as a link's target is part of its name.
+Calling any two new links of one source a conflict would hit two branches that each add a route to an airport. So merge asks for evidence: a prop in conflict that
+names the far ends, or a link that both sides removed.
 
-## Guessing less
+## Types
+
+The branch has no schema, so the import samples it: the first rows' own entities, then others of their types. An exact answer would cost a scan of the
+branch for every new column. Behind the sample, each number keeps the type of the one that it replaces. That also makes a repeated import
+write nothing: a column of integers that gained one fraction would else turn into doubles on the second run.
+
+Widening the whole column at its first fraction would keep it of one type, but touches rows that the file lacks, and makes every row conflict in a merge.
+
+Reading `17.0` as `17` everywhere would need no context, but changes section numbers such as `1.0` beside `1.5`. So the branch's spelling decides, and else all id columns together.
+
+## Memory and speed
+
+One node and the importer shared six cores of a busy host. These are single runs of 1,000,000 entities and 2,000,000 links into an empty branch.
+
+| Importer | Heap | Wall time | Its CPU time |
+| --- | --- | --- | --- |
+| Before, with ids and ends on the heap, creating without reading | Default | 28 s | 21 s |
+| Sorted on disk, every id looked up first | Default | 39 s | 57 s |
+| The same | 256 MB | 62 s, and 53 s to repeat it | 75 s, and 93 s |
+
+Of the 39 s, 18 pass before the first write, where 5 did. We accepted that: the old importer could refuse a file after it had begun to write, and needed a second
+mechanism to resume. The list of finished batches is gone. One empty file remains, for an import that adds links beside others of their sources, since its second run would
+take its own links for a sign of a correction.
+
+## Size
+
+We expected the new design to save 600 lines, and its first version had 500 more than the old: the sorter, the sampling and the pairing cost more than the patches had. It fell below
+the old size once JSON and Parquet shared one conversion, a part's folders became plain columns of the header, and the spellings of numbers became a table of patterns.
+On 200,000 random cells the patterns differ from the old code only for forms such as `7,E1`, which are now text.
+
+## Checks
+
+`RandomTablesTest` edits a table at random, and imports parts of it in any order, spelling and format, with crashes. It found that a links file with only
+a header removed nothing under `--replace`. The three sample data sets, loaded by each earlier release and then imported again, have the digests of a fresh import.
+
+## Files with two readings
 
 The layout used to be the one that most lines fit, and a column's type the widest that its cells allowed. Both
 always gave an answer. Now the header is the line that names the columns, or the first line, and a rival
@@ -37,8 +72,3 @@ that form only when it is the shorter and loses nothing. Spreadsheets write `E+`
 
 We considered taking quoted digits for text, which would type a gauge number rightly in a part without leading
 zeros. But some tools quote every cell, so the parts of one command are surveyed together instead.
-
-## Checks
-
-The three sample data sets give the digests that 0.1.0's importer gave, once the marks of kept entities are set.
-Of 155 respelled copies of three small tables, one was misread: an id with a no-break space between its thousands. It is fixed.

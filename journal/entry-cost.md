@@ -1,5 +1,7 @@
 # What a log entry costs
 
+> Replaced. This profiles SOFAJRaft, which [a consensus of our own](consensus.md) has replaced.
+
 **Problem.** With 16 blocking clients a commit took 2 ms, and PostgreSQL's 0.97 ms. An entry woke threads 22
 times on three nodes, and a wake-up costs 15 to 40 µs of CPU on a virtual machine. Entries are now about a
 quarter cheaper under load, but **a commit is hardly faster**, and the aim is missed.

@@ -1,5 +1,7 @@
 # Committing again after a node is lost
 
+> Partly replaced. The timings are those of SOFAJRaft, which [a consensus of our own](consensus.md) has replaced. [overload.md](overload.md) has the client's present rule.
+
 **Problem.** Shards must commit again within 2 s of a kill or a freeze. At 15,000 commits/s the benchmark's
 longest gap was 4.7 s.
 

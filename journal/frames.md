@@ -1,5 +1,7 @@
 # Frames, and many commits from one Python thread
 
+> Partly replaced. Integers among doubles are now read as doubles: [docs/clients.md](../docs/clients.md#frames) has the present dtypes.
+
 ## The problem
 
 On a river network of 67,313 reaches, a Python scenario spent 14.3 of its 16.8 s fetching links one reach at a time. All reaches and

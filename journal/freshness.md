@@ -36,3 +36,13 @@ Two tests had used the hole to put a shard ahead; they now do that by an interna
 The change shifted the simulation's random draws, and one seed of 1,000 then showed a mirror that a sync had silently left behind.
 A name's next branch had been sent at a stamp 4 ms below the last one's, whose shard was ahead of the clock, and a mirror never goes back.
 The first guess was a stale copy of the partner's catalog. A sync now waits for the clock to pass the stamps that it sends.
+
+## Names, and the past of a deleted branch
+
+The rule above had not reached the catalog. A name was looked up in the node's copy after half of the timeout, the list of branches after a second, and a
+read at a stamp never asked at all, so it could be served for a deleted branch. All three now go through `Views.current`, which takes the copy only on the network's evidence.
+A read at a stamp pays one round of the catalog when it begins; that was not timed. Asking the replica would have been free, but a follower of any age can serve an old stamp.
+Telling every node before a deletion returns would cost nodes times branches each night.
+
+That change (049d8c25) was taken out again. With it, a client could not look a branch up while the catalog had no leader and no cut was in force, and `FoundingTest` requires that commits go on then.
+So a catalog that does not answer for half of a call's time still gives a node's old names, and the past of a deleted branch can still be read for some seconds.

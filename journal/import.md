@@ -1,5 +1,7 @@
 # Import
 
+> Replaced. The keys, checkpoints and figures here are those of an earlier design. [Corrected tables](corrected-tables.md) has the present one.
+
 **Problem.** An import is too large for one transaction. It must still refuse a bad file before it
 writes, survive crashes, add nothing when repeated, and not be collected half-way.
 
@@ -45,7 +47,7 @@ minutes on 1,000 nodes. What matters is only whether the import's own entities a
 
 It began at 84,000 records a second into `main` and 36,000 into a fork. The figures below are CPU seconds
 for 1,000,000 entities and 2,000,000 links, from single profiled runs on a busy host;
-[the manual](../docs/performance.md#long-jobs) has the timings.
+[past-performance.md](past-performance.md#long-jobs) has the timings.
 
 | Found | Change | Effect |
 | --- | --- | --- |

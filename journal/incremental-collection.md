@@ -1,5 +1,7 @@
 # Marks and pruning that follow what changed
 
+> Extended. A pass may now skip its mark, and a busy shard puts off pruning: see [quiet-background.md](quiet-background.md).
+
 ## Problem
 
 In the night, `main` takes 2% of the commits, yet every pass read all of it from RocksDB, and three quarters of a pass's CPU

@@ -1,5 +1,7 @@
 # Kept entities
 
+> Partly replaced. Imports of 0.1.0 are now kept [in each branch that sees them](backup-chains.md#imports-of-release-010).
+
 ## The problem
 
 `import` linked `root` to a river's springs and to nothing else. Deleting a headwater, or merging two diversions, left

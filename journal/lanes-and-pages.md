@@ -1,5 +1,7 @@
 # The read path, and which thread serves a request
 
+> Partly replaced. [pace.md](pace.md) has replaced the beat, and [inherited-reads.md](inherited-reads.md) the cache on the heap. Pages and the lane that a reply names remain.
+
 **Problem.** After the first round of [speed work](speed.md) the profile looked flat, and the night ran at about
 PostgreSQL's rate. With 1,024 waiting clients a commit and its read cost 97 µs. Read by call tree instead of by
 leaf, two thirds of that was on the lanes, in three lumps: RocksDB's inserts (see [store.md](store.md)), objects

@@ -1,5 +1,7 @@
 # Large commits and memory
 
+> Partly replaced. The separate bounds are now [one budget](heap-budget.md). Booking room on the replicas remains.
+
 ## The problem
 
 Each lane bounded its own buffered edits, and nothing bounded messages or how much was committed at once.

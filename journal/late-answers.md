@@ -1,5 +1,7 @@
 # A leader whose followers answer late
 
+> Replaced. This tunes SOFAJRaft, which [a consensus of our own](consensus.md) has replaced.
+
 **Problem.** On a host with a load of 90 and one node of three down, leaders changed for 20 s, from
 term 8 to 15, although both other nodes ran. Each stepped down with "Majority of the group dies". The
 library counts a follower as alive only if a request sent within the last 0.9 s has been answered, and

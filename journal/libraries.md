@@ -1,5 +1,7 @@
 # Our code against its libraries' source
 
+> Partly replaced. The parts on Raft are about SOFAJRaft, which [a consensus of our own](consensus.md) has replaced, and `Shortcut` went with [sockets on the lanes](sockets-on-lanes.md).
+
 **Problem.** We replace much of SOFAJRaft (storage, timers, pools, transport), hand RocksDB bytes that we
 encode ourselves, write to a socket behind Netty's back, and use gRPC below its stubs. The simulation
 replaces all four, so it cannot find a broken contract with any of them.

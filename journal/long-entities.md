@@ -1,5 +1,7 @@
 # Reading an entity that has thousands of links
 
+> Partly replaced. The caches named here are now [one row cache](row-cache.md). The rules for the lists that a client keeps remain.
+
 ## Problem
 
 A weak read returns an entity with all its outgoing links. Under Zipf 0.99 the hottest entity gets 7% of the reads

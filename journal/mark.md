@@ -1,5 +1,7 @@
 # One mark for all branches
 
+> Partly replaced. A mark now [reads only what has changed](incremental-collection.md) since the last.
+
 ## What goes into the union
 
 Marking the union of all branches' links costs one traversal, and errs only by keeping too much. The

@@ -1,5 +1,7 @@
 # A merge does not take the collector for a user
 
+> Partly replaced. A merge now tells a sweep from a deletion by its [remains](remains.md). The search for what is cut off is unchanged.
+
 ## The problem
 
 A scenario dropped its link to a dam that `main` had adopted. A day later the collector removed the dam from the scenario, and the
@@ -9,6 +11,8 @@ direction, a link to something that the target had collected was a conflict that
 Apart from that, two removals that were each harmless could together cut a river off `root`, without a word.
 
 ## Telling a sweep from a deletion
+
+The choice made in this section has been replaced: see [remains.md](remains.md).
 
 | Option | Verdict |
 | --- | --- |

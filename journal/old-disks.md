@@ -1,5 +1,7 @@
 # Finding out an old disk
 
+> Partly replaced. Elections no longer rest on these counters, and the last section is out of date: see [vouching.md](vouching.md).
+
 ## The problem
 
 A member that is restored from an old copy, or starts empty under its old name, has forgotten votes and

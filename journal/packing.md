@@ -1,5 +1,7 @@
 # Packing forks, and copysets
 
+> Partly replaced. A lane now has 40 quotas, not 64, and the steward's remedies have another order: see [overload.md](overload.md#placement).
+
 ## The problem
 
 At the customer's 342 commits a second for each node, nearly every commit had a log entry, two frames and three syncs to itself,

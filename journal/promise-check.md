@@ -111,3 +111,71 @@ drop changes too, and such merges now [take turns](merge.md#merges-that-cross).
 
 `torture promises` on 6b6ea9e, with seed 1771982841, judged 170,933 transactions under 25 faults, with 194 forks, 718 syncs and 14 backups.
 Every promise held. It ran on three nodes of one machine, so without moves or real power loss.
+
+## The check of 0.3.0
+
+The store, the request path, the log's writing and idle shards had just been rewritten. A model that wrote none of that listed the promises again,
+and compared the list with what `torture` judges.
+
+| Promise that `torture` does not judge | This time |
+| --- | --- |
+| The Python client, `commit_async`, and `add` on real nodes | Judged, by a second program |
+| Forks and weak reads of resting shards, which `torture` keeps awake; wrong clocks | The same |
+| A store that flushes and compacts all the time | The same |
+| Upgrades, the migration, and older releases refusing the folder | The same |
+| `require`, splits under `add`, moves | Only in the simulation |
+| Real power loss, slow disks, separate machines, `revive`, tokens, import and export, limits on sizes, the 60 s lease | Not checked |
+
+### Method
+
+The second program was model-written in Python, shared no code with the store or with `torture`, and was not kept. It ran three real nodes. Each commit set
+and added to one or three of eight cells, and created an entity with content and a link. One client used any node, and three were confined to one each.
+The judge replayed each branch and its ancestors in the order of stamps. It checked every read, the final entities and links, strong reads at their commits,
+freshness, the 5 s bound, `snapshot_age`, and that a cut-off node commits nothing and serves weak reads. It caught each of nine doctored histories in every run that ended.
+
+| Mode | Work | Faults |
+| --- | --- | --- |
+| Rest | Only weak reads for 5 to 7 s, so that shards rest. Then a fault, and forks and commits within 2.5 s of it. | Kills, pauses and cuts, with wall clocks off by 3 s, 20 s or an hour either way, through `libfaketime` |
+| Heavy | Up to 1,024 commits under way, `--store-mib` of 4 to 16, and `torture --config` beside it | Kills of one node or all, a wiped disk, a cut |
+| Upgrade | The heavy work on an old release, with tags, a merge base, a mirror and a backup | All nodes killed under load, and each again as its migration writes its first table |
+
+All runs shared 16 cores with each other and with builds, at a load of 50 to 130 on the machine. So they reached hundreds of commits a second, and not thousands.
+
+### What it found
+
+| Symptom in the record | Cause | Outcome |
+| --- | --- | --- |
+| **Two shards' safe stamps stood still for over four minutes,** from before the first fault, with 7,263 prepares undecided. | Adds are summed in the order of their commits' stamps. One that waited for an earlier prepare was not woken when that turned out to commit later, so the two waited for each other. After 2 s a decision was dropped, and recovery, which takes 256 at random, seldom met the first in line. | Fixed in 30a7890c. A decision stays in line, and wakes when its rival's stamp is learned. `addsThatCommitInAnotherOrderThanTheyPreparedNeedNoRecovery` failed on 12 of 12 seeds before. |
+| With that fix the line moved, but the lag still reached 130 s, and a backup beside it failed. | A commit is acknowledged before it is decided, and each decision walks all its rivals. Nothing slowed the clients down. | Fixed in f7dcf7be, by a bound of 256 undecided prepares on a prop. `status` then showed 2.4 s under the same work. |
+| **In two of three whole runs of `promises`, a study got no result for three minutes,** through several faults and the gaps between them. Other merges went through. | Not established. Both studies merged with `main`, and the first was about to merge the busy `main` into its fork. The second's last try ran into its timeout of 10 s. Probably the merge was too slow for one call on the starved nodes, while too small to become a job, and each try began again. | Open. No answer was wrong. Making such a merge a job would hold its target, and there was no time to test that. |
+| In both heavy runs with a fix, readers confined to the majority's side got one answer or none in the last 5 s of a cut. | The nodes were overloaded. No answer was stale. | Open. At rest the same readers got about 300. |
+| In one cut at rest, the reader on the cut-off node got no answer, and in others only a few. | It also asked for forks that were made during the cut, which that node cannot know, and waited 4 s for each. | The check's own mistake. Without those forks it got about 200 answers in 5 s, in each of four cuts. |
+| After the upgrade from 5f1a0a3, `resolve()` of an earlier commit never answered. | From reading the code: a handle from that release has no generation, and the new nodes refuse it. | Open. The program then put the generation into its questions, and all 287 were answered. Resolve such commits before the upgrade. |
+
+The first guess about the stall was the resting shards, which were new. But 0d5f13b stopped answering under the same work too. Neither the campaign nor `torture` keeps
+hundreds of adds across shards under way.
+
+### Runs
+
+| Run | Commit | Commits | Faults | Result |
+| --- | --- | --- | --- | --- |
+| `torture promises`, seed 1899297172 | 5c50e097 | 69,185 | 38, the partner's included | Failed, by the merge above alone |
+| The same, seed 224003824 | 30a7890c | 63,452 | 38 | Held, with 31 of 31 forgeries caught, and a lag of at most 1.9 s |
+| Rest | 5c50e097 | 156, with 52 forks and 40,079 reads | 15 | Held, with a lag of at most 0.8 s |
+| Heavy | 5c50e097 | Not counted | 4 | Stalled |
+| Heavy | 30a7890c | 38,030, and 6,460 from Java | 5 | The backlog and the starved readers. No wrong answer |
+| Heavy | Both fixes, on 42b29bb1 | 37,762, and 7,396 from Java | 4 | The starved readers. No wrong answer |
+| Upgrade from 0d5f13b | 30a7890c | 34,312 | 2, and 9 kills of starting nodes | Held |
+| Upgrade from 5f1a0a3 | Both fixes, on 42b29bb1 | 15,646 | 2, and 3 such kills | Held |
+| The campaign, 1,200 seeds from 81700000 | 5c50e097 | | | Held |
+| The campaign, 600 seeds from 93400000 | Both fixes, on 42b29bb1 | | | Held |
+| `torture promises`, seed 738113391 | Both fixes, on 42b29bb1 | 51,687 | 38 | Failed, by such a merge alone |
+| Rest | Both fixes, on 42b29bb1 | 197, with 53 forks and 52,133 reads | 20 | Held, with a lag of at most 0.8 s |
+| `torture promises --seconds 90 --faults partition,partial,pause-majority,kill-all,kill,split`, seed 62522122 | f7dcf7be | 4,873 | 10 | Held, with 31 of 31 forgeries caught |
+| Rest | f7dcf7be | 170, with 54 forks and 44,728 reads | 16 | The cut-off reader above. No wrong answer |
+| Rest, with cuts only and the corrected reader | f7dcf7be | 47, with 17 forks and 17,273 reads | 4 | Held |
+
+No run had every fault on f7dcf7be itself, which has five more commits, on weak reads' ages, times and the catalog's copy.
+
+After each upgrade, the digests at five tags were equal, a merge used its old base, the next sync sent two records, and the old backup restored.
+Both old releases refused the upgraded folder, and changed none of its files.

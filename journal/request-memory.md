@@ -1,5 +1,7 @@
 # What a request can make a node hold
 
+> Partly replaced. What a request holds after parsing is now drawn from [one budget](heap-budget.md).
+
 ## The problem
 
 Requests were counted by their bytes on the wire. 471 gzipped watches of the health, which need no token, ran a

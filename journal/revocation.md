@@ -21,7 +21,13 @@ The wrong guess was that a leader is always on the informed side. One seed in 20
 committed: after a short partition the node that was cut off can still lead its shard. So a revocation now
 returns only when every node has confirmed it, or after 4 s, by when a silent node has lost its shards.
 
+Returning success after those 4 s was the second mistake. On six nodes, a copyset that was cut off from the catalog kept its shards, and took the token's
+commits 30 s after the command had succeeded. No wait can mend that, so the command now names the nodes that have not confirmed, and fails. Two things had to change with it:
+
+- Nodes marked absent were not even asked. They are exactly the ones that may be cut off.
+- A node's copy of the catalog is written without a sync, so a node could confirm, crash, and come back cut off with the token good. It now flushes its store first.
+  The other way, to accept no token after a start until the catalog has answered, would have stopped `status` and `export` just when an operator needs them.
+
 ## What remains
 
-A shard whose leader and majority are all cut off from the catalog goes on taking the token's commits. A
-call that had begun before the revocation returned may finish.
+A node that was named goes on accepting the token. A call that had begun before the revocation returned may finish.

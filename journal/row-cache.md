@@ -1,5 +1,7 @@
 # One row cache, outside the heap
 
+> Partly replaced. The cache remains, but behind it RocksDB has given way to [tables of our own](record-tables.md), and the last section's limits to [one budget](heap-budget.md).
+
 ## The problem
 
 Each leader kept its rows on the heap, in an equal share of a sixth of it, with the hashes of the rows that it had

@@ -1,7 +1,9 @@
 # Running on separate machines
 
+> These runs are of release 0.1.0. It spread forks evenly, where they are now [packed](packing.md), and it used SOFAJRaft, which [a consensus of our own](consensus.md) has replaced.
+
 The simulation had shown 1,000 idle nodes. The question was what real machines, real latency and the
-whole offered load would break. The figures that stand are in [docs/scale.md](../docs/scale.md). There
+whole offered load would break. The figures are in [past-scale.md](past-scale.md). There
 were three rounds: up to 1,000 nodes before 59d8d78, 15 to 300 nodes with the night's own skew, and a hunt for
 the overload that the second round left behind.
 
@@ -113,7 +115,7 @@ shards at once, on two cores that its JIT compiler also needed. A node now warms
 
 ## Second round: 15 to 300 nodes, with the real skew
 
-The logs of these runs are lost, so this rests on the figures in the manual and on the commits.
+The logs of these runs are lost, so this rests on [the figures](past-scale.md) and on the commits.
 
 A thousand nodes had cost 740 core-hours, so this round kept the load for each node and stopped at 300. That tests
 the hottest branch at about a third of its full rate, and is the main thing that the round does not show.

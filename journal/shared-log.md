@@ -1,5 +1,7 @@
 # One log for all groups, under SOFAJRaft
 
+> Partly replaced. The shared log remains, but its threads, timers and figures are those of SOFAJRaft, which [a consensus of our own](consensus.md) has replaced.
+
 ## The problem
 
 A node has a few dozen Raft groups, and a sync for each of them would spend the disk on syncs alone.

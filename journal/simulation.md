@@ -1,5 +1,7 @@
 # The simulation, and whether it can fail
 
+> Partly replaced. The simulation now runs [the real consensus and log](checking-consensus.md), not the stand-in described here.
+
 ## The problem
 
 Commit, fork, collection and sync fail in interleavings that real processes meet rarely and never

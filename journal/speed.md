@@ -1,5 +1,7 @@
 # Making the night fast
 
+> Replaced. This profiles SOFAJRaft, which [a consensus of our own](consensus.md) has replaced. Its proposals are built: see that entry, [packing.md](packing.md) and [row-cache.md](row-cache.md).
+
 **Problem.** PostgreSQL runs the mix at 15,500 commits/s and 1,630 per core-second. The night should
 reach four times that within its p99 limits. It reaches 2.5 to 3.2 times: see [what limits each miss](#what-limits-each-miss).
 

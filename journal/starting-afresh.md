@@ -1,5 +1,7 @@
 # Starting afresh without an operator
 
+> Partly replaced. Damage to a store now costs [only the replicas that it hits](damage-and-full-disks.md). A node still starts afresh if its log is damaged or old.
+
 ## The problem
 
 A running node can learn that its data is useless: a checksum fails, or its peers remember more of

@@ -1,5 +1,7 @@
 # Moving and splitting shards
 
+> Partly replaced. [packing.md](packing.md) has replaced the balancing by one weight, [vouching.md](vouching.md#replacing-a-member) the order of a move's steps, and [branch-ids.md](branch-ids.md) the way in which ids are given up.
+
 ## The problem
 
 Replicas must move, split and be rebuilt while any node, the planner's included, may die or be

@@ -1,5 +1,7 @@
 # The store: RocksDB without its own log
 
+> Partly replaced. The graph's records and the sorting buffer have given way to [tables of our own](record-tables.md). RocksDB still keeps content and metadata in this way.
+
 ## The problem
 
 A commit is durable once the Raft log is synced. RocksDB's write-ahead log would write every byte a
@@ -14,6 +16,8 @@ column's buffer many times while another barely fills, and checks that they come
 
 The price: the fullest column makes all three flush, so the others write small files; and the Raft
 log can be cut only behind a flush.
+
+The graph column has since moved to [tables of its own](record-tables.md), which also replaced the buffer described next.
 
 ## Sorting writes before RocksDB sees them
 

@@ -1,5 +1,7 @@
 # The sweep is a strong transaction
 
+> Partly replaced. Garbage that does not fit in memory now goes in a [staged commit](staged-commits.md), and the collector's tombstones keep their [remains](remains.md).
+
 ## Problem
 
 Garbage here has names. A user can read or link it again at any moment of a long pass, and must never

@@ -1,5 +1,7 @@
 # Sync: ranges instead of manifests, stops instead of chains
 
+> Partly replaced. A fork's mirror now hashes [only its own layer](own-layer-hashes.md), and a restore [chooses its runs from the manifests](backup-chains.md).
+
 ## The problem
 
 A night leaves 3,000 scenarios, forked at hundreds of stamps from a `main` that keeps changing. Their
@@ -86,7 +88,7 @@ What is left of changed props is flat: reading back 20%, the JVM's collector 13%
 10%. For forks, seeks in the parent are 23% with the night's skew and over 40% with even edits, since each
 visits every file of the store's first level. Only a hash that covers a layer's own records, and not what it
 inherits, would do without them. That changes what mirrors store, and no longer notices a parent that has
-drifted; it was not built.
+drifted. It was [built later](own-layer-hashes.md).
 
 With 32 calls at once instead of 16, and no bound on a call's requests, the second sync of the forks took 32 s.
 The likely cause is requests that waited past their first 700 ms and were sent again, so a call now has eight

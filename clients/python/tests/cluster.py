@@ -36,6 +36,13 @@ class Cluster:
         for index in indexes:
             os.kill(self.nodes[index]["pid"], number)
 
+    def await_exit(self, index: int) -> None:
+        def has_ended() -> None:
+            listing = ["ps", "-o", "stat=", "-p", str(self.nodes[index]["pid"])]
+            assert subprocess.run(listing, capture_output=True).stdout.strip() in (b"", b"Z", b"Zs")
+
+        eventually(has_ended, AssertionError)
+
     def connect(self, node: int | None = None, timeout: float = 30) -> branchgraph.Database:
         only = None if node is None else [self.nodes[node]["address"]]
         return branchgraph.connect(self.config, nodes=only, timeout=timeout)

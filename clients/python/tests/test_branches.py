@@ -79,6 +79,23 @@ def test_a_merge_with_conflicts_changes_nothing_until_a_side_is_preferred(branch
     assert props(branch.transaction("weak")) == {"flow": 9}
 
 
+def test_a_merge_and_a_diff_can_be_limited_to_types_or_props(branch: Branch) -> None:
+    wet = branch.fork(branch.name + "-wet")
+    set_flow(wet, 9)
+    with wet.transaction() as tx:
+        tx.create("dam", type="Dam")
+        tx.link("a", "feeds", "dam", key="k")
+    assert len(list(branch.diff(wet, types=["Dam"]))) == 2
+    assert len(list(branch.diff(wet, props=["flow"]))) == 1
+    with pytest.raises(branchgraph.InvalidArgument):
+        wet.merge_into(branch, types=[])
+    taken = wet.merge_into(branch, types=["Dam"])
+    assert (taken.entities, taken.links) == (1, 1)
+    assert props(branch) != {"flow": 9}
+    wet.merge_into(branch, props=["flow"])
+    assert branch.digest().digest == wet.digest().digest
+
+
 def test_a_merge_from_the_fork_point_ignores_earlier_merges(branch: Branch) -> None:
     wet = branch.fork(branch.name + "-wet")
     set_flow(wet, 9)

@@ -1,12 +1,15 @@
 """The calls that move many entities or links at once."""
 
 import math
+import random
 import struct
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import pytest
+from cluster import Cluster
 from reading import props
 
 from branchgraph import Branch, Conflict, InvalidArgument, Link, NotFound, StillLinked
@@ -95,7 +98,9 @@ def test_an_entity_that_spans_pages_is_whole(branch: Branch) -> None:
 def test_chosen_props_and_empty_frames(branch: Branch) -> None:
     with branch.transaction() as tx:
         tx.link("b", "seeps", "a", {"type": "karst"}, key="k")
-        frame = tx.entities_frame(ids=["b", "nobody", "a"], props=["unknown", "flow"])
+        frame = tx.entities_frame(
+            ids=["b", "nobody", "a"], props=["unknown", "flow"], missing_ok=True
+        )
         assert frame.index.tolist() == ["b", "a"]
         assert frame.isna().to_dict("list") == {"unknown": [True, True], "flow": [True, False]}
         assert tx.links_frame("seeps").to_dict("records") == [
@@ -135,7 +140,7 @@ def test_set_frame_is_atomic_and_write_frame_has_no_limit(branch: Branch) -> Non
         pd.DataFrame({0: [2]}, index=["a"]),
         pd.DataFrame([[2, 3]], columns=["flow", "flow"], index=["a"]),
         pd.DataFrame({"flow": np.array([2**63], "uint64")}, index=["a"]),
-        pd.DataFrame({"flow": pd.to_datetime(["2030-01-01"])}, index=["a"]),
+        pd.DataFrame({"flow": pd.to_timedelta(["1 day"])}, index=["a"]),
         pd.DataFrame({"flow": [1j]}, index=["a"]),
     ],
 )
@@ -192,3 +197,82 @@ def test_a_traversal_returns_the_links_that_it_followed(branch: Branch) -> None:
         ]
         upstream = tx.traverse_links("b", "in", max_depth=1)
         assert sorted(link.source for link in upstream) == sorted(["a", *ids])
+
+
+def test_a_small_heap_takes_a_frame_of_five_columns_and_refuses_ten(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", "--jvm-option=-Xmx512m")
+    try:
+        with cluster.connect(timeout=120) as db:
+            main = db.branch("main")
+            ids = [f"reach/{number}" for number in range(99_000)]
+            with main.transaction("weak") as tx:
+                for id in ids:
+                    tx.create(id, kept=True)
+            frame = pd.DataFrame({f"q{day}": day + 0.5 for day in range(10)}, index=ids)
+            with pytest.raises(InvalidArgument, match="for one request"):
+                main.run(lambda tx: tx.set_frame(frame), "weak")
+            main.run(lambda tx: tx.set_frame(frame.iloc[:, :5]), "weak")
+            assert props(main, ids[-1]) == {f"q{day}": day + 0.5 for day in range(5)}
+    finally:
+        cluster.down()
+
+
+@pytest.mark.parametrize("seed", [random.randrange(1 << 30) for _ in range(2)])
+def test_large_frames_do_what_their_rows_would(branch: Branch, seed: int) -> None:
+    """Along a chain of forks, each of which deletes and creates some of the entities."""
+    dice = random.Random(seed)
+    ids = filled(branch, 1500)
+    model: dict[str, dict[str, Any]] = {id: {"number": number} for number, id in enumerate(ids)}
+    values = [None, 1, 2.5, True, "text", b"raw", [1, "x"]]
+    for step in range(40):
+        if step % 10 == 5:
+            branch = branch.fork(f"{branch.name}-{step}")
+        with branch.transaction() as tx:
+            for id in dice.sample(ids, dice.choice([0, 2])):
+                if model.pop(id, None) is None:
+                    tx.create(id, "Cell")
+                    model[id] = {}
+                else:
+                    tx.delete(id)
+        tables = []
+        for _ in range(dice.choice([1, 1, 3])):
+            rows = dice.sample(sorted(model), dice.choice([3, 300, 1200]))
+            names = dice.sample(["number", "x", "yy"], dice.randint(1, 3))
+            cells = {name: dice.choices(values, k=len(rows)) for name in names}
+            tables.append(pd.DataFrame(cells, rows, dtype=object))
+        absent = dice.choice([*(id for id in ids if id not in model), "nobody"])
+        with pytest.raises(NotFound, match=f"'{absent}'"), branch.transaction("weak") as tx:
+            tx.set_frame(pd.DataFrame({"x": -1}, [*tables[0].index, absent]))
+        with branch.transaction(dice.choice(["weak", "strong"])) as tx:
+            for table in tables:
+                tx.set_frame(table)
+                for id, row in table.to_dict("index").items():
+                    model[id] = {k: v for k, v in (model[id] | row).items() if v is not None}
+            if dice.random() < 0.3:
+                assert props(tx, id) == model[id]
+        stored = branch.run(lambda tx: {each.id: each.props for each in tx.scan("Cell")})
+        assert {id: repr(sorted(row.items())) for id, row in stored.items()} == {
+            id: repr(sorted(row.items())) for id, row in model.items()
+        }
+
+
+@pytest.mark.parametrize("grown", ["inherited", "before", "meanwhile"])
+def test_a_large_frame_keeps_an_entity_within_its_limits(branch: Branch, grown: str) -> None:
+    ids = filled(branch, 1000)
+
+    def grow(where: Branch) -> None:
+        for part in range(10):
+            names = range(part, 49_999, 10)
+            where.run(lambda tx: tx.set(ids[7], {f"p{name}": 1 for name in names}))  # noqa: B023
+
+    if grown == "inherited":
+        grow(branch)
+    fork = branch.fork(branch.name + "-fork")
+    if grown == "before":
+        grow(fork)
+    fork.write_frame(pd.DataFrame({"number": -1}, ids))
+    if grown == "meanwhile":
+        grow(fork)
+    with pytest.raises(InvalidArgument, match="too many"):
+        fork.write_frame(pd.DataFrame({"one more": 1}, ids))
+    assert props(fork, ids[0]) == {"number": -1}

@@ -1,14 +1,20 @@
 """Follows the manual's pages as a reader would, on clusters of their own."""
 
+import json
 import os
 import re
+import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from multiprocessing.pool import Pool
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import LAUNCHER, NODES, free_ports
+from cluster import LAUNCHER, NODES, eventually, free_ports
+from reading import props
+
+from branchgraph import Branch
 
 ROOT = LAUNCHER.parent
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
@@ -49,16 +55,40 @@ def reader(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capfd: pytest.CaptureFixture[str]
 ) -> Iterator[Reader]:
     monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)  # As an interpreter has it.
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     monkeypatch.delenv("BRANCHGRAPH_CONFIG", raising=False)
     os.symlink(LAUNCHER, "branchgraph")
+    os.symlink(ROOT / "docs", "docs")
     yield Reader(monkeypatch, capfd)
     for spec in tmp_path.glob("**/cluster.json"):
         subprocess.run([LAUNCHER, "down", "--dir", spec.parent], check=True)
 
 
-def test_the_tutorial(reader: Reader) -> None:
+def test_the_tutorial_while_a_node_dies_under_its_pool(
+    reader: Reader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    killed = []
+
+    def starmap(pool: Pool, route: Any, tasks: Iterable[tuple[Branch, int]]) -> Any:
+        """Kills the node that leads a scenario, amid others and before the last has begun."""
+        up = json.loads(subprocess.check_output([LAUNCHER, "up", "--dir", "data/lab", "--json"]))
+        pids = {node["address"]: node["pid"] for node in up["nodes"]}
+        *earlier, last = tasks
+        results = pool.starmap_async(route, earlier, chunksize=1)
+        watched = earlier[20][0]
+
+        def has_begun() -> None:
+            assert results.ready() or "flow_0" in props(watched, "1440477")
+
+        eventually(has_begun, AssertionError)
+        killed.append(pids[watched._route.hint])
+        os.kill(killed[0], signal.SIGKILL)
+        return [*results.get(), pool.apply(route, last)]
+
+    monkeypatch.setattr(Pool, "starmap", starmap)
     reader.follow("docs/tutorial.md")
+    assert killed
 
 
 def test_the_readme_and_then_the_clients_page(reader: Reader) -> None:

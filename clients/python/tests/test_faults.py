@@ -3,15 +3,17 @@ import socket
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from threading import Event
 
 import pytest
 from cluster import Cluster, eventually
 from reading import props
 
-from branchgraph import Branch, OutcomeUnknown, Unavailable, connect
+from branchgraph import Branch, Database, OutcomeUnknown, Unavailable, _changes, connect
+from branchgraph._nodes import Attempts
 from branchgraph._session import Waiter
+from branchgraph.v1.changes_pb2 import Ticket
 
 
 @contextmanager
@@ -80,10 +82,23 @@ def test_commits_under_way_count_once_while_each_node_freezes_or_dies(
     assert props(branch) == {"flow": 1 + len(commits)}
 
 
+def test_a_graceful_restart_lets_an_open_transaction_finish(
+    cluster: Cluster, branch: Branch
+) -> None:
+    with cluster.connect(node=0) as db, db.branch(branch.name).transaction("strong") as tx:
+        flow = props(tx)["flow"]
+        cluster.signal(signal.SIGTERM, 0)
+        time.sleep(12)
+        tx.set("a", {"flow": flow + 1})
+    cluster.await_exit(0)
+    cluster.up()
+    assert props(branch) == {"flow": 2}
+
+
 def test_a_timeout_at_a_node_that_is_up_does_not_call_it_down(cluster: Cluster) -> None:
     with cluster.connect(node=0) as db:
         db.branches()
-        session = db._nodes.choose("", None).session()
+        session = db._nodes.choose("", []).session()
         never_answered = Waiter(0)
         with pytest.raises(Unavailable, match="is up, but is overloaded"):
             session.receive(never_answered, time.monotonic() + 0.5, movable=False)
@@ -134,17 +149,67 @@ def test_an_unknown_outcome_is_resolved_once_the_node_answers_again(
     assert eventually(unknown.value.resolve, OutcomeUnknown) == stamp
 
 
-def test_a_fork_has_an_unknown_outcome_if_it_was_sent_and_not_answered(
+def test_a_change_is_unavailable_if_the_node_is_silent_from_the_start(
     cluster: Cluster, branch: Branch
 ) -> None:
     alone = cluster.connect(node=0, timeout=3).branch(branch.name)
     with frozen(cluster, 0):
-        with pytest.raises(OutcomeUnknown):
-            alone.fork(f"{branch.name}-unanswered")
+        with pytest.raises(Unavailable):
+            alone.fork(f"{branch.name}-unsent")
         with pytest.raises(Unavailable):
             alone.tags()
         with pytest.raises(Unavailable):
             cluster.connect(node=0, timeout=1).delete_branch(branch.name)
+    assert f"{branch.name}-unsent" not in names(cluster.connect(node=0))
+
+
+def test_a_fork_that_was_sent_and_not_answered_can_be_resolved(
+    cluster: Cluster, db: Database, branch: Branch
+) -> None:
+    alone = cluster.connect(node=0, timeout=3).branch(branch.name)
+    name = f"{branch.name}-unanswered"
+    with frozen_after_ticket(cluster, 0), pytest.raises(OutcomeUnknown) as unknown:
+        alone.fork(name)
+
+    stamp = eventually(unknown.value.resolve, OutcomeUnknown)
+
+    assert stamp == (db.branch(name).forked_at if name in names(db) else None)
+    assert db.resolve(str(unknown.value).split()[-1].rstrip("`")) == stamp
+
+
+def test_a_deletion_of_unknown_outcome_spares_the_next_branch_of_that_name(
+    cluster: Cluster, branch: Branch
+) -> None:
+    alone, other = cluster.connect(node=0, timeout=3), cluster.connect(node=1)
+    name = f"{branch.name}-next"
+    with frozen_after_ticket(cluster, 0):
+        with pytest.raises(OutcomeUnknown) as unknown:
+            alone.delete_branch(name)
+        other.branch(branch.name).fork(name)
+    eventually(alone.branches, Unavailable)
+
+    assert eventually(unknown.value.resolve, OutcomeUnknown) is None
+    assert name in names(other)
+
+
+@contextmanager
+def frozen_after_ticket(cluster: Cluster, node: int) -> Iterator[None]:
+    """Freezes the node just before the next change is sent to it."""
+    begin = _changes._begin
+    with ExitStack() as stack, pytest.MonkeyPatch.context() as patch:
+
+        def begin_and_freeze(attempts: Attempts) -> Ticket:
+            patch.undo()
+            ticket = begin(attempts)
+            stack.enter_context(frozen(cluster, node))
+            return ticket
+
+        patch.setattr(_changes, "_begin", begin_and_freeze)
+        yield
+
+
+def names(db: Database) -> list[str]:
+    return [branch.name for branch in db.branches()]
 
 
 def test_a_change_is_unavailable_if_the_connection_is_refused() -> None:

@@ -1,6 +1,7 @@
 """Many commits under way from one thread, and where the client sends them."""
 
 import json
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -50,6 +51,78 @@ def test_exiting_waits_for_the_commits_under_way(cluster: Cluster, branch: Branc
     """
     assert run_python(script) == ""
     assert len(props(branch, "b")) == 200
+
+
+def test_exiting_beside_a_frozen_node_loses_no_commit(cluster: Cluster, branch: Branch) -> None:
+    script = f"""
+        import os, signal
+        db = branchgraph.connect({str(cluster.config)!r}, timeout=30)
+        branch = db.branch({branch.name!r})
+        branch.run(lambda tx: tx.get("b"))
+        pids = { {node["address"]: node["pid"] for node in cluster.nodes} }
+        os.kill(pids[branch._route.hint], signal.SIGSTOP)
+        for _ in range(1000):
+            tx = branch.transaction("weak")
+            tx.add("b", {{"count": 1}})
+            tx.commit_async()
+    """
+    try:
+        assert run_python(script) == ""
+    finally:
+        cluster.signal(signal.SIGCONT, 0, 1, 2)
+    assert props(branch, "b") == {"count": 1000}
+
+
+_ENDINGS = {
+    "main thread": "work()",
+    "later thread": "threading.Thread(target=lambda: (main_thread().join(), work())).start()",
+    "atexit": "atexit.register(work, connect())",
+    "forked worker": "worker = fork.Process(target=work); worker.start(); worker.join()",
+    "terminated pool": "pool = fork.Pool(1); pool.apply(work); pool.terminate()",
+}
+
+
+@pytest.mark.parametrize("ending", _ENDINGS)
+def test_however_a_process_ends_commits_are_made_or_reported(
+    cluster: Cluster, branch: Branch, ending: str
+) -> None:
+    script = f"""
+        import atexit, multiprocessing, os, threading
+        from threading import main_thread
+        os.dup2(1, 2)
+        fork = multiprocessing.get_context("fork")
+        kept = []
+        def connect():
+            return branchgraph.connect({str(cluster.config)!r}, timeout=30).branch({branch.name!r})
+        def work(branch=None):
+            branch = branch or connect()
+            def add(id):
+                tx = branch.transaction("weak")
+                tx.add(id, {{"count": 1}})
+                return tx.commit_async()
+            kept.append(add("kept-unread"))
+            add("dropped-unread")
+            for _ in range(300):
+                add("b")
+        {_ENDINGS[ending]}
+    """
+    reports = run_python(script).splitlines()
+    assert props(branch, "b") == {"count": 300}
+    assert len(reports) == 2 and all("NotFound" in line for line in reports)
+    assert all(id in "".join(reports) for id in ("kept-unread", "dropped-unread"))
+
+
+def test_an_error_that_was_read_is_not_reported(cluster: Cluster, branch: Branch) -> None:
+    script = f"""
+        import os
+        os.dup2(1, 2)
+        with branchgraph.connect({str(cluster.config)!r}, timeout=30) as db:
+            tx = db.branch({branch.name!r}).transaction("weak")
+            tx.delete("nobody")
+            commit = tx.commit_async()
+        print(type(commit.exception()).__name__)
+    """
+    assert run_python(script) == "NotFound\n"
 
 
 def test_a_forked_child_is_told_why_it_cannot_connect(cluster: Cluster) -> None:

@@ -1,23 +1,23 @@
 """Branches, as users see them."""
 
 import itertools
-import secrets
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from datetime import datetime, timedelta, timezone
 from time import monotonic
 from typing import Any, Literal, Protocol, TypeVar
 
-from branchgraph import _compare, _values
+from branchgraph import _changes, _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
-from branchgraph._errors import Conflict, NodeLost
+from branchgraph._errors import Conflict, NodeLost, Unimplemented
+from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import backoff
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
-from branchgraph.v1.compare_pb2 import Snapshot
+from branchgraph.v1.compare_pb2 import Selection, Snapshot
 from branchgraph.v1.transactions_pb2 import Begin
 
 T = TypeVar("T")
@@ -34,13 +34,15 @@ _IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain noth
 class _Owner(Protocol):
     """What a branch needs of its database."""
 
+    _inherited: InheritedFrames
+
     def branch(self, name: str) -> "Branch": ...
 
     def _branch(self, info: pb.BranchInfo) -> "Branch": ...
 
 
 class Branch:
-    """A branch of the graph. May be shared between threads.
+    """A branch of the graph. May be shared between threads, and passed to worker processes.
 
     Once the branch is deleted, calls raise NotFound, whatever has taken its name.
     """
@@ -52,10 +54,16 @@ class Branch:
         self.forked_at: int | None = info.forked_at or None
         """The parent's stamp that this branch began with."""
         self.mirror: bool = info.mirror
-        self._ref = info.ref or info.name
+        self.owner: str | None = info.owner or None
+        """The user who forked it, if one is known."""
+        self._info = info
+        self._ref = info.ref or info.name  # A cluster that is yet to be upgraded gives no ref.
         self._database = database
         self._route = route
         self._nodes = route.nodes
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, (self._database, self._info.SerializeToString(), self._route.own_last)
 
     def __repr__(self) -> str:
         return f"Branch({self.name!r})"
@@ -73,7 +81,7 @@ class Branch:
         begin.steady = True
         begin.at = self._stamp(at)
         begin.after = 0 if after is None else _values.whole("after", after, 0)
-        return Transaction(Conversation(self._route, begin, rerunnable=False), self._database)
+        return self._transaction(begin, rerunnable=False)
 
     def run(self, work: Callable[[Transaction], T], isolation: Isolation = "strong") -> T:
         """Runs a function in a transaction, commits, and returns the function's result.
@@ -85,9 +93,8 @@ class Branch:
         lost_nodes = itertools.count(1)
         while True:
             started_at = monotonic()
-            conversation = Conversation(self._route, begin, rerunnable=True)
             try:
-                with Transaction(conversation, self._database) as transaction:
+                with self._transaction(begin, rerunnable=True) as transaction:
                     result = work(transaction)
                 return result
             except Conflict:
@@ -120,7 +127,8 @@ class Branch:
                 transaction._set_pieces([piece])
                 under_way.append(transaction.commit_async())
         finally:
-            wait(under_way)  # None may take effect after what the caller does next.
+            for commit in under_way:  # None may take effect after what the caller does next.
+                commit.exception()
         return max([*stamps, *(commit.result() for commit in under_way)], default=None)
 
     def fork(
@@ -142,30 +150,29 @@ class Branch:
             names=_values.texts("the names", names),
             at=self._stamp(at),
             ttl_millis=_values.ttl_millis(ttl),
-            request_id=secrets.randbits(64),
         )
-        forks = self._nodes.call("Branches/Fork", request, pb.BranchList)
+        forks = _changes.make(self._nodes, "Branches/Fork", request, pb.BranchList)
         return [self._database._branch(info) for info in forks.branches]
 
     def set_ttl(self, ttl: float | timedelta | None) -> None:
         """Has the branch deleted this many seconds from now, or never."""
         request = pb.AlterBranchRequest(name=self._ref, ttl_millis=_values.ttl_millis(ttl))
-        self._nodes.call("Branches/AlterBranch", request, pb.BranchInfo)
+        _changes.make(self._nodes, "Branches/AlterBranch", request, pb.BranchInfo)
 
     def protect(self, writers: Iterable[str]) -> None:
         """Lets only these users write the branch. An empty list lifts the protection."""
         users = pb.AlterBranchRequest.Writers(users=_values.texts("the writers", writers))
         request = pb.AlterBranchRequest(name=self._ref, writers=users)
-        self._nodes.call("Branches/AlterBranch", request, pb.BranchInfo)
+        _changes.make(self._nodes, "Branches/AlterBranch", request, pb.BranchInfo)
 
     def tag(self, name: str, at: When | None = None) -> int:
         """Keeps a state readable under a name, beyond retention, and returns its stamp."""
         request = self._tag(name)
         request.stamp = self._stamp(at)
-        return self._nodes.call("Branches/CreateTag", request, pb.Tag).stamp
+        return _changes.make(self._nodes, "Branches/CreateTag", request, pb.Tag).stamp
 
     def delete_tag(self, name: str) -> None:
-        self._nodes.call("Branches/DeleteTag", self._tag(name), pb.Tag)
+        _changes.make(self._nodes, "Branches/DeleteTag", self._tag(name), pb.Tag)
 
     def tags(self) -> dict[str, int]:
         """The stamps of this branch's tags, by name."""
@@ -186,11 +193,22 @@ class Branch:
         return _compare.digest(self._nodes, self._snapshot(at))
 
     def diff(
-        self, other: "Branch | str", *, at: When | None = None, other_at: When | None = None
+        self,
+        other: "Branch | str",
+        *,
+        at: When | None = None,
+        other_at: When | None = None,
+        types: Iterable[str] | None = None,
+        props: Iterable[str] | None = None,
     ) -> Iterator[EntityChange | LinkChange]:
-        """What differs, with this branch as `before` and the other as `after`."""
+        """What differs, with this branch as `before` and the other as `after`.
+
+        `types` limits it to entities of those types, their links, and links of those types.
+        `props` limits it to those props, of entities that both sides have.
+        """
+        only = self._selection(types, props)
         after = self._other(other)._snapshot(other_at)
-        return _compare.diff(self._nodes, self._snapshot(at), after)
+        return _compare.diff(self._nodes, self._snapshot(at), after, only)
 
     def merge_into(
         self,
@@ -200,16 +218,26 @@ class Branch:
         dry_run: bool = False,
         from_fork_point: bool = False,
         allow_unrelated: bool = False,
+        types: Iterable[str] | None = None,
+        props: Iterable[str] | None = None,
     ) -> MergeResult:
         """Merges this branch's changes into another, in one commit.
 
         Raises MergeConflict, and changes nothing, if there are conflicts and no side is preferred.
         `from_fork_point` is for a merge that was refused because its base is no longer stored.
         `allow_unrelated` takes an empty base if the two have no common history.
+        `types` and `props` limit it as they do a diff; a later merge still brings the rest.
         """
         into = self._other(target)
         result = _compare.merge(
-            self._nodes, self._ref, into._ref, prefer, dry_run, from_fork_point, allow_unrelated
+            self._nodes,
+            self._ref,
+            into._ref,
+            prefer,
+            dry_run,
+            from_fork_point,
+            allow_unrelated,
+            self._selection(types, props),
         )
         into._route.committed(result.stamp or 0)
         return result
@@ -218,11 +246,21 @@ class Branch:
         """The stored changes to an entity's type, props and content, newest first."""
         return _compare.history(self._nodes, self._ref, text("an id", id))
 
+    def _transaction(self, begin: Begin, rerunnable: bool) -> Transaction:
+        conversation = Conversation(self._route, begin, rerunnable)
+        return Transaction(conversation, self._database._inherited, self._database)
+
     def _begin(self, isolation: Isolation) -> Begin:
         if isolation not in ("strong", "weak"):
             raise _values.refusal("the isolation", isolation, "'strong' or 'weak'")
         route = self._route
         return Begin(branch=route.branch, generation=route.generation, strong=isolation == "strong")
+
+    def _selection(self, types: Iterable[str] | None, props: Iterable[str] | None) -> Selection:
+        only = _compare.selection(types, props)
+        if only.ByteSize() and _changes.is_earlier_release(self._nodes):
+            raise Unimplemented("this cluster would ignore `types` and `props`; upgrade it first")
+        return only
 
     def _stamp(self, when: When | None) -> int:
         return 0 if when is None else self.stamp_of(when)
@@ -231,9 +269,14 @@ class Branch:
         return _compare.snapshot(self._nodes, self._ref, self._stamp(at))
 
     def _tag(self, name: str) -> pb.Tag:
-        return pb.Tag(
-            branch=self._ref, name=text("a tag's name", name), request_id=secrets.randbits(64)
-        )
+        return pb.Tag(branch=self._ref, name=text("a tag's name", name))
 
     def _other(self, branch: "Branch | str") -> "Branch":
         return branch if isinstance(branch, Branch) else self._database.branch(branch)
+
+
+def _unpickle(database: _Owner, info: bytes, own_last: int) -> Branch:
+    """Its weak reads hold what the sender had committed."""
+    branch = database._branch(pb.BranchInfo.FromString(info))
+    branch._route.committed(own_last)
+    return branch

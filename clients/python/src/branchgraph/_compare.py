@@ -1,7 +1,7 @@
 """Questions about whole snapshots: digests, differences, merges, histories and tables."""
 
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from functools import partial
@@ -67,6 +67,10 @@ class Revision:
     branch: str
     before: EntityState | None
     after: EntityState | None
+    author: str | None = None
+    """None for the cluster's own jobs, and where it is no longer known."""
+    folded: bool = False
+    """It is past retention, and so may stand for several commits."""
 
 
 @dataclass(frozen=True)
@@ -122,10 +126,25 @@ def digest(nodes: Nodes, of: compare_pb2.Snapshot) -> Digest:
     return Digest(f"{high:016x}{low:016x}", entities, links, of.stamp)
 
 
+def selection(types: Iterable[str] | None, props: Iterable[str] | None) -> compare_pb2.Selection:
+    return compare_pb2.Selection(types=_names("types", types), props=_names("props", props))
+
+
+def _names(what: str, given: Iterable[str] | None) -> list[str]:
+    names = [] if given is None else _values.texts(what, given)
+    # On the wire an empty list sets no limit, which is the opposite of what it says here.
+    if given is not None and not names:
+        raise _values.refusal(what, names, "at least one name, or None")
+    return names
+
+
 def diff(
-    nodes: Nodes, before: compare_pb2.Snapshot, after: compare_pb2.Snapshot
+    nodes: Nodes,
+    before: compare_pb2.Snapshot,
+    after: compare_pb2.Snapshot,
+    only: compare_pb2.Selection,
 ) -> Iterator[EntityChange | LinkChange]:
-    request = compare_pb2.PageRequest(to=after)
+    request = compare_pb2.PageRequest(to=after, only=only)
     getattr(request, "from").CopyFrom(before)
     for page in pages(nodes, "Compare/Diff", request, compare_pb2.DiffPage):
         yield from map(_entity_change, page.entities)
@@ -143,7 +162,15 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
         for revision in page.revisions:
             change = _entity_change(revision.change)
             time = datetime.fromtimestamp(revision.unix_millis / 1000, timezone.utc)
-            yield Revision(revision.stamp, time, revision.branch, change.before, change.after)
+            yield Revision(
+                revision.stamp,
+                time,
+                revision.branch,
+                change.before,
+                change.after,
+                revision.author or None,
+                revision.folded,
+            )
         if not page.more:
             return
         request.before = page.revisions[-1].stamp
@@ -157,6 +184,7 @@ def merge(
     dry_run: bool,
     from_fork_point: bool,
     allow_unrelated: bool,
+    only: compare_pb2.Selection,
 ) -> MergeResult:
     if prefer not in (None, "source", "target"):
         raise _values.refusal("prefer", prefer, "'source' or 'target'")
@@ -167,6 +195,7 @@ def merge(
         dry_run=bool(dry_run),
         from_fork_point=bool(from_fork_point),
         allow_unrelated=bool(allow_unrelated),
+        only=only,
         request_id=secrets.randbits(64),
     )
     reply = _see_through(nodes, request)
@@ -206,20 +235,6 @@ def rows(nodes: Nodes, branches: list[str], ids: list[str], props: list[str]) ->
         if not page.cursor:
             return table
         request.cursor = page.cursor
-
-
-def frame(table: list[Row], props: list[str]) -> Any:
-    """The rows as a DataFrame indexed by branch and id. Raises ImportError without pandas."""
-    import pandas
-
-    columns = {}
-    for name in props or sorted({name for row in table for name in row.props or ()}):
-        values = [(row.props or {}).get(name) for row in table]
-        # By itself, pandas would turn integers with gaps into floats, and round the large ones.
-        gappy_integers = {type(value) for value in values} == {int, type(None)}
-        columns[name] = pandas.array(values, dtype="Int64") if gappy_integers else values
-    index = [[row.branch for row in table], [row.id for row in table]]
-    return pandas.DataFrame(columns, pandas.MultiIndex.from_arrays(index, names=["branch", "id"]))
 
 
 def _entity_change(change: compare_pb2.EntityChange) -> EntityChange:

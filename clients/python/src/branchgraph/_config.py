@@ -18,7 +18,7 @@ _TIMEOUT_MAX = 24 * 86_400
 
 @dataclass(frozen=True)
 class Config:
-    nodes: list[str]
+    nodes: tuple[str, ...]
     token: str = field(repr=False)
     ca: str
     pinned: bool
@@ -46,7 +46,7 @@ def load(
     if not isinstance(secret, str) or not _TOKEN.fullmatch(secret):
         raise InvalidArgument("the token holds spaces or other stray characters; copy it again")
     return Config(
-        nodes=addresses,
+        nodes=tuple(addresses),
         token=secret,
         ca=_values.text("ca", saved.get("ca") or ""),
         pinned=nodes is not None,

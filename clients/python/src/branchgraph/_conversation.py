@@ -2,6 +2,7 @@
 
 import threading
 from functools import partial
+from time import monotonic
 from typing import NamedTuple
 
 from branchgraph._errors import (
@@ -10,6 +11,7 @@ from branchgraph._errors import (
     NodeLost,
     NotFound,
     OutcomeUnknown,
+    Overloaded,
     Unavailable,
     from_problem,
 )
@@ -32,7 +34,7 @@ _PIECE_BYTES = 2 << 20
 _SMALL_EDITS = 1000
 # More tries would only add to the load of a cluster that refuses because it is overloaded.
 _REFUSALS_MAX = 3
-_COMMIT = Request(commit=Commit(resumable=True))
+_COMMIT = Request(commit=Commit())
 
 
 class Route:
@@ -97,7 +99,6 @@ class Conversation:
         self._session: Session | None = None
         self._route = route
         self._begin = begin
-        begin.pages_props = True
         self._rerunnable = rerunnable
         self._node: Node | None = None
         self._id = 0
@@ -203,7 +204,7 @@ class Conversation:
             node = begun.node if begun else self._choose(attempts)
             attempt, begun = begun, None
             try:
-                return self._finish(attempt or self._start(node, edits, operation, attempts))
+                reply = self._finish(attempt or self._start(node, edits, operation, attempts))
             except Unavailable as error:
                 self.leave()
                 first = not self._observed
@@ -212,8 +213,17 @@ class Conversation:
                     if first:
                         continue
                 refusals += not isinstance(error, NodeLost)
-                if not attempts.failed(node) or not first or refusals == _REFUSALS_MAX:
+                overloaded = isinstance(error, Overloaded)
+                # Any other node would have to ask the leader, and so deepen its overload.
+                stays = overloaded and node.address == self._route.hint
+                in_time = attempts.postponed() if stays else attempts.failed(node)
+                if not (in_time and first and refusals < _REFUSALS_MAX) or (
+                    overloaded and not node.retries.try_retry()
+                ):
                     raise
+            else:
+                node.retries.served()
+                return reply
 
     def _choose(self, attempts: Attempts) -> Node:
         if not self._observed or self._node is None:
@@ -270,6 +280,7 @@ class Conversation:
             if reply.committed.unfinished:
                 self._session, self._sent = attempt.session, None
             if not reply.HasField("problem"):
+                attempt.node.committed_at = monotonic()
                 return reply
             cause = from_problem(reply.problem)
             if isinstance(cause, OutcomeUnknown):

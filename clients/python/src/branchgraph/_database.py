@@ -1,19 +1,19 @@
 """The entry point."""
 
 import os
-import secrets
 import weakref
 from collections.abc import Iterable
 from typing import Any
 
 from google.protobuf.message import Message
 
-from branchgraph import _compare, _config, _values
+from branchgraph import _changes, _compare, _config, _values
 from branchgraph._branch import Branch
 from branchgraph._compare import Row
 from branchgraph._conversation import Route
+from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import Nodes
-from branchgraph._session import M
+from branchgraph._session import M, require_unforked
 from branchgraph.v1 import branches_pb2 as pb
 
 
@@ -29,6 +29,7 @@ def connect(
     `config` defaults to $BRANCHGRAPH_CONFIG. With `nodes`, it uses those nodes and no others.
     `timeout`, in seconds, holds for each call.
     """
+    require_unforked()
     return Database(_config.load(config, nodes, token, timeout))
 
 
@@ -36,13 +37,18 @@ class Database:
     """A client of one cluster. May be shared between threads.
 
     It closes by itself once it, its branches and its transactions are no longer referred to.
+    Pickled, as for a worker process, it is its config, with the token.
     """
 
     def __init__(self, config: _config.Config) -> None:
         self._nodes = Nodes(config)
+        self._inherited = InheritedFrames(self._nodes)
         self._routes: dict[tuple[int, int], Route] = {}
         # Also runs at exit, before the interpreter stops gRPC's threads in mid-call.
         self._finalizer = weakref.finalize(self, self._nodes.close)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, (self._nodes.config,)
 
     def __enter__(self) -> "Database":
         return self
@@ -102,14 +108,19 @@ class Database:
         branches: str | Iterable[str | Branch],
         ids: Iterable[str],
         props: Iterable[str] = (),
+        *,
+        missing_ok: bool = False,
     ) -> Any:
-        """`rows` as a pandas DataFrame indexed by branch and id; without pandas, as they are."""
-        columns = _values.texts("the props", props)
-        rows = self.rows(branches, ids, columns)
+        """`rows` as a pandas DataFrame indexed by branch and id; without pandas, as they are.
+
+        Its columns are those of `Transaction.entities_frame`.
+        """
         try:
-            return _compare.frame(rows, columns)
+            from branchgraph import _frames
         except ImportError:
-            return rows
+            return self.rows(branches, ids, props)
+        names = _frames.names(props)
+        return _frames.of_rows(self.rows(branches, ids, names), names, missing_ok)
 
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None
@@ -117,8 +128,18 @@ class Database:
         """Makes any unary call of the API, such as "Branches/GetBranch"; see `branchgraph.v1`.
 
         While the timeout lasts, it is sent again to another node if one is lost or unavailable.
+        A change to the catalog is given an id and a ticket, so it acts once.
         """
+        if _changes.is_change(method, request):
+            return _changes.make(self._nodes, method, request, reply, timeout)
         return self._nodes.call(method, request, reply, timeout)
+
+    def resolve(self, change: str) -> int | None:
+        """As `OutcomeUnknown.resolve`, for a change to the catalog that another process began.
+
+        The error's message names the change.
+        """
+        return _changes.named(self._nodes, change).resolve()
 
     def _branch(self, info: pb.BranchInfo) -> Branch:
         key = info.id, info.generation
@@ -127,7 +148,16 @@ class Database:
         return Branch(self, info, route)
 
 
+_unpickled: dict[_config.Config, Database] = {}
+
+
+def _unpickle(config: _config.Config) -> Database:
+    """All tasks of a worker share one client. It must not raise, which would hang a pool."""
+    database = _unpickled.get(config)
+    if database is None or database._nodes.closed:
+        database = _unpickled[config] = Database(config)
+    return database
+
+
 def _named(name: str) -> pb.BranchName:
-    return pb.BranchName(
-        name=_values.text("a branch's name", name), request_id=secrets.randbits(64)
-    )
+    return pb.BranchName(name=_values.text("a branch's name", name))

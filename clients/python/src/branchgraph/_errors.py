@@ -19,6 +19,10 @@ class Unavailable(Error):
     """Not committed: no node, no majority, or too much load. Trying again is safe."""
 
 
+class Overloaded(Unavailable):
+    """The node works, but has too much to do. If it leads the data, no other node can help."""
+
+
 class NodeLost(Unavailable):
     """No answer came from a node. Another node may well give one."""
 
@@ -45,7 +49,7 @@ class CutOff(NodeLost):
 
 
 class OutcomeUnknown(Error):
-    """The commit was sent, and its fate could not be learned within the timeout.
+    """The commit or the change was sent, and its fate could not be learned within the timeout.
 
     It took effect wholly or not at all.
     """
@@ -55,7 +59,7 @@ class OutcomeUnknown(Error):
         self._ask = ask
 
     def resolve(self) -> int | None:
-        """Asks again: the commit's stamp, or None if it never will commit.
+        """Asks again: the stamp, or None if it never will take effect.
 
         Raises OutcomeUnknown while that cannot be learned. It works for at least an hour.
         """
@@ -66,6 +70,10 @@ class OutcomeUnknown(Error):
     def __reduce__(self) -> tuple[type["OutcomeUnknown"], tuple[str]]:
         # The connection cannot follow the error into another process.
         return OutcomeUnknown, (str(self),)
+
+
+class Unimplemented(Error):
+    """The node does not know the call, as when it runs an earlier release."""
 
 
 class NotFound(Error):
@@ -117,13 +125,15 @@ _BY_STATUS: dict[grpc.StatusCode, type[Error]] = {
     grpc.StatusCode.PERMISSION_DENIED: Denied,
     grpc.StatusCode.INVALID_ARGUMENT: InvalidArgument,
     grpc.StatusCode.RESOURCE_EXHAUSTED: InvalidArgument,
-    grpc.StatusCode.UNIMPLEMENTED: Error,
+    grpc.StatusCode.UNIMPLEMENTED: Unimplemented,
 }
 
 
 def from_problem(problem: graph_pb2.Problem) -> Error:
     if problem.cut_off:
         return CutOff(problem.message, list(problem.unreached))
+    if problem.overloaded:
+        return Overloaded(problem.message)
     return _BY_CODE.get(problem.code, Error)(problem.message)
 
 

@@ -1,41 +1,172 @@
 """Between pandas DataFrames and the API's frames. Only the calls that need pandas import this."""
 
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from itertools import pairwise
+from sys import getsizeof
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
-from branchgraph import _values
+from branchgraph import _columns, _values
+from branchgraph._columns import Run
+from branchgraph._compare import Row
 from branchgraph._errors import InvalidArgument
-from branchgraph.v1.frames_pb2 import Column, Frame
+from branchgraph.v1.compare_pb2 import DiffPage, EntityChange, LinkChange
+from branchgraph.v1.frames_pb2 import Column, Frame, ReadFrame
 
 _ROW = "<u4"
 _PACKED = {"flags": "?", "integers": "<i8", "reals": "<f8"}
+_FIELDS = {np.dtype(dtype).kind: field for field, dtype in _PACKED.items()}
 _LINK_COLUMNS = {"source": "ids", "type": "types", "target": "targets", "key": "keys"}
 _PIECE_ROWS = 4096
 _PIECE_BYTES = 2 << 20
+_TEXT_BYTES = 64  # What Python takes for a text besides its characters.
 _CELL_BYTES = 16  # A number with its framing, as the node counts it.
 
-# Some of a prop's values, all of one kind: their rows, and an array of them.
-_Run = tuple[Any, Any]
+
+def names(labels: Any) -> list[str]:
+    """The props that a user has asked for, who may name them as a frame's columns do."""
+    if isinstance(labels, str | bytes) or not isinstance(labels, Iterable):
+        raise _values.refusal("the list of props", labels, "a list of str")
+    return [_columns.name_of(label) for label in labels]
 
 
-def entities(pages: list[Frame], props: list[str] | None) -> Any:
-    index = pd.Index(_joined(pages, "ids"), name="id")
-    return pd.DataFrame(_props(pages, props), index=index, copy=False)
+class Rows:
+    """A frame on its way to pandas. Nothing changes its arrays, so it may be kept and shared."""
+
+    def __init__(self, names: list[Any], runs: dict[str, list[Run]]) -> None:
+        """`names` has the arrays that name each row: an id, or the four texts of a link."""
+        self.ids = names[0]
+        self._names = names
+        self._runs = runs
+
+    @classmethod
+    def decode(cls, pages: list[Frame], links: bool) -> "Rows":
+        fields = _LINK_COLUMNS.values() if links else ["ids"]
+        return cls([_joined(pages, field) for field in fields], _runs(pages))
+
+    @cached_property
+    def size(self) -> int:
+        """About how many bytes it takes."""
+        runs = [array for runs in self._runs.values() for run in runs for array in run]
+        return sum(map(_size, [*self._names, *runs]))
+
+    def changed(self, dropped: "Rows", added: "Rows") -> "Rows":
+        """Without the rows that have the names of some, and with others."""
+        if not len(dropped.ids) and not len(added.ids):
+            return self
+        kept = ~pd.Index(self.ids, dtype=object).isin(dropped.ids)
+        if len(self._names) > 1:
+            gone = set(zip(*dropped._names, strict=True))
+            suspects = zip(*(names[~kept] for names in self._names), strict=True)
+            kept[~kept] = [name not in gone for name in suspects]
+        places, count = np.cumsum(kept) - 1, int(kept.sum())
+        runs: dict[str, list[Run]] = {}
+        for name, old in self._runs.items():
+            for rows, values in old:
+                if (stay := kept[rows]).any():
+                    runs.setdefault(name, []).append((places[rows[stay]], values[stay]))
+        for name, new in added._runs.items():
+            runs.setdefault(name, []).extend((rows + count, values) for rows, values in new)
+        pairs = zip(self._names, added._names, strict=True)
+        names = [np.concatenate([old[kept], new]) for old, new in pairs]
+        return Rows(names, {name: _merged(each) for name, each in runs.items()})
+
+    def after(self, diff: DiffPage, query: ReadFrame) -> "Rows":
+        """The rows of the query once its branch has gone through these differences."""
+        changes: list[tuple[tuple[str, ...], Any]]
+        if query.links:
+            changes = [(_name(change), _after(change)) for change in diff.links]
+        else:
+            changes = [((change.id,), _after(change)) for change in diff.entities]
+        wanted = set(query.props) if query.only_props else None
+        added = [
+            (name, {p.name: p.value for p in state.props if wanted is None or p.name in wanted})
+            for name, state in changes
+            if state is not None and (not query.HasField("type") or state.type == query.type)
+        ]
+        runs = {
+            prop: _columns.runs_of(
+                [_values.decode_value(row[prop]) if prop in row else None for _, row in added]
+            )
+            for prop in {prop for _, row in added for prop in row}
+        }
+
+        def names(rows: list[tuple[tuple[str, ...], Any]]) -> list[Any]:
+            places = range(len(self._names))
+            return [np.array([name[place] for name, _ in rows], object) for place in places]
+
+        return self.changed(Rows(names(changes), {}), Rows(names(added), runs))
+
+    def entities(self, props: list[str] | None, missing_ok: bool) -> Any:
+        index = pd.Index(self.ids.copy(), name="id")
+        return _columns.table(self._chosen(props, missing_ok), index)
+
+    def links(self, props: list[str] | None, missing_ok: bool) -> Any:
+        columns = dict(zip(_LINK_COLUMNS, map(np.copy, self._names), strict=True))
+        found = self._chosen(props, missing_ok)
+        for name, runs in found.items():
+            label = name
+            while label in columns or (label != name and label in found):
+                label = f"props.{label}"
+            columns[label] = _columns.assemble(runs, len(self.ids))
+        return pd.DataFrame(columns, copy=False)
+
+    def _chosen(self, props: list[str] | None, missing_ok: bool) -> dict[str, list[Run]]:
+        chosen = _columns.choose(self._runs, props, len(self.ids), missing_ok)
+        return {name: [(rows, _unshared(of)) for rows, of in runs] for name, runs in chosen.items()}
 
 
-def links(pages: list[Frame], props: list[str] | None) -> Any:
-    columns = {name: _joined(pages, field) for name, field in _LINK_COLUMNS.items()}
-    found = _props(pages, props)
-    for name, values in found.items():
-        label = name
-        while label in columns or (label != name and label in found):
-            label = f"props.{label}"
-        columns[label] = values
-    return pd.DataFrame(columns, copy=False)
+def _unshared(values: Any) -> Any:
+    """With copies of its lists, the only values that a user could change in place."""
+    if values.dtype != object or list not in set(map(type, values)):
+        return values
+    return np.fromiter((v[:] if type(v) is list else v for v in values), object, len(values))
+
+
+def _merged(runs: list[Run]) -> list[Run]:
+    """One run of each dtype, however many changes have been made."""
+    kinds: dict[Any, list[Run]] = {}
+    for run in runs:
+        kinds.setdefault(run[1].dtype, []).append(run)
+    return [
+        (np.concatenate([rows for rows, _ in same]), np.concatenate([values for _, values in same]))
+        for same in kinds.values()
+    ]
+
+
+def _size(array: Any) -> int:
+    if array.dtype != object:
+        return int(array.nbytes)
+    objects = array.tolist()
+    try:
+        return len("".join(objects)) + _TEXT_BYTES * len(objects)
+    except TypeError:  # Bytes or lists.
+        items = (item for each in objects if type(each) is list for item in each)
+        return sum(map(getsizeof, objects)) + sum(map(getsizeof, items))
+
+
+def _name(change: LinkChange) -> tuple[str, ...]:
+    link = _after(change) or change.before
+    return link.source, link.type, link.target, link.key
+
+
+def _after(change: EntityChange | LinkChange) -> Any:
+    return change.after if change.HasField("after") else None
+
+
+def of_rows(rows: list[Row], props: list[str], missing_ok: bool) -> Any:
+    """Indexed by branch and id."""
+    runs = {
+        name: _columns.runs_of([(row.props or {}).get(name) for row in rows])
+        for name in {name for row in rows for name in row.props or ()}
+    }
+    found = sum(row.props is not None for row in rows)
+    levels = [[row.branch for row in rows], [row.id for row in rows]]
+    index = pd.MultiIndex.from_arrays(levels, names=["branch", "id"])
+    return _columns.table(_columns.choose(runs, props or None, found, missing_ok), index)
 
 
 def _joined(pages: list[Frame], field: str) -> Any:
@@ -45,16 +176,15 @@ def _joined(pages: list[Frame], field: str) -> Any:
     return np.array(texts, dtype=object)
 
 
-def _props(pages: list[Frame], names: list[str] | None) -> dict[str, Any]:
-    runs: dict[str, list[_Run]] = {}
+def _runs(pages: list[Frame]) -> dict[str, list[Run]]:
+    runs: dict[str, list[Run]] = {}
     count = 0
     for page in pages:
         for column in page.columns:
             rows = np.frombuffer(column.rows, _ROW).astype(np.intp) + count
             runs.setdefault(column.name, []).append((rows, _decode(column)))
         count += len(page.ids)
-    wanted = sorted(runs) if names is None else names
-    return {name: _assemble(runs.get(name, []), count) for name in wanted}
+    return runs
 
 
 def _decode(column: Column) -> Any:
@@ -65,86 +195,58 @@ def _decode(column: Column) -> Any:
     return np.fromiter(values, object, len(values))
 
 
-def _assemble(runs: list[_Run], count: int) -> Any:
-    """A column of the plainest dtype that holds every value, and every gap, exactly."""
-    dtypes = {values.dtype for _, values in runs} or {np.dtype(float)}
-    dtype = dtypes.pop() if len(dtypes) == 1 else np.dtype(object)
-    column = np.full(count, None if dtype.kind == "O" else 0, dtype)
-    missing = np.ones(count, bool)
-    for rows, values in runs:
-        column[rows] = values
-        missing[rows] = False
-    if dtype.kind == "f":
-        if np.isnan(column).any():  # A stored NaN is a value, so the gaps need another mark.
-            return pd.arrays.FloatingArray(column, missing)
-        column[missing] = np.nan
-    elif dtype.kind != "O" and missing.any():
-        masked = pd.arrays.IntegerArray if dtype.kind == "i" else pd.arrays.BooleanArray
-        return masked(column, missing)
-    return column
-
-
 class _Prop:
     """One column of a user's DataFrame, checked and ready to be sent."""
 
-    def __init__(self, name: object, series: Any) -> None:
-        self.name = _values.text("a column's name", name)
-        self.missing = series.isna().to_numpy(bool)
-        self.bytes: Any = _CELL_BYTES + len(self.name.encode())
-        self.field = {"b": "flags", "i": "integers", "u": "integers", "f": "reals"}.get(
-            series.dtype.kind, "values"
-        )
-        if self.field == "values":
-            self._take_objects(series.to_numpy(object))
-            return
-        if series.dtype.kind == "u" and (series > _values.INTEGER_MAX).any():
-            raise InvalidArgument(f"prop {name!r} is beyond 64 bits; store it as text or a float")
-        self.values = np.zeros(len(series), _PACKED[self.field])
-        self.values[~self.missing] = series[~self.missing].to_numpy(self.values.dtype)
+    def __init__(self, name: str, runs: list[Run], count: int) -> None:
+        self.name = name
+        self.bytes = np.full(count, _CELL_BYTES + len(name.encode()))
+        self._gaps = np.ones(count, bool)
+        self._runs = [(rows, *self._encode(rows, values)) for rows, values in runs]
 
-    def _take_objects(self, objects: Any) -> None:
-        self.values = np.empty(len(objects), object)
-        present = objects[~self.missing]
-        if all(type(value) is str for value in present):
-            self.field = "texts"
-            self.values[~self.missing] = present
-            sizes = [len(_values.text(f"prop {self.name!r}", each).encode()) for each in present]
+    def _encode(self, rows: Any, values: Any) -> tuple[str, Any]:
+        self._gaps[rows] = False
+        if values.dtype != object:
+            return _FIELDS[values.dtype.kind], values
+        if all(type(value) is str for value in values):
+            field, encoded = "texts", values.tolist()
+            sizes = [len(_values.text(f"prop {self.name!r}", each).encode()) for each in encoded]
         else:
             column = Column()
-            for value in present:
+            for value in values:
                 _values.encode_value(self.name, value, column.values.add())
-            self.values[~self.missing] = np.fromiter(column.values, object, len(present))
-            sizes = [value.ByteSize() for value in column.values]
-        self.bytes = np.full(len(objects), self.bytes)
-        self.bytes[~self.missing] += np.array(sizes, np.intp)
+            field, encoded = "values", list(column.values)
+            sizes = [value.ByteSize() for value in encoded]
+        self.bytes[rows] += np.array(sizes, np.intp)
+        return field, encoded
 
     def add_to(self, frame: Frame, start: int, end: int) -> None:
-        missing = self.missing[start:end]
-        if missing.any():
-            frame.columns.add(name=self.name, rows=_rows(missing))
-        if not missing.all():
-            values = self.values[start:end][~missing]
-            content = values.tobytes() if self.field in _PACKED else values.tolist()
-            frame.columns.add(name=self.name, rows=_rows(~missing), **{self.field: content})
-
-
-def _rows(chosen: Any) -> bytes:
-    return bytes(np.flatnonzero(chosen).astype(_ROW).tobytes())
+        if (gaps := np.flatnonzero(self._gaps[start:end])).size:
+            frame.columns.add(name=self.name, rows=gaps.astype(_ROW).tobytes())
+        for rows, field, values in self._runs:
+            first, last = np.searchsorted(rows, [start, end])
+            if first < last:
+                content = values[first:last].tobytes() if field in _PACKED else values[first:last]
+                packed = (rows[first:last] - start).astype(_ROW).tobytes()
+                frame.columns.add(name=self.name, rows=packed, **{field: content})
 
 
 def pieces(table: Any) -> Iterator[tuple[Frame, int]]:
     """Frames that each suit one commit, with about their bytes as edits. It checks all first."""
     if isinstance(table, pd.Series):
+        if table.name is None:
+            raise InvalidArgument("the Series needs its prop's name; give one with rename()")
         table = table.to_frame(table.name)
     if not isinstance(table, pd.DataFrame):
         raise _values.refusal("the frame", table, "a pandas DataFrame indexed by id")
-    if table.columns.has_duplicates:
+    labels = names(table.columns)
+    if len(set(labels)) < len(labels):
         raise InvalidArgument("two of the frame's columns have the same name; rename one")
     ids = _ids(table.index.tolist())
     if table.index.has_duplicates:  # The last wins, which commits side by side would not ensure.
         table = table[~table.index.duplicated(keep="last")]
         ids = table.index.tolist()
-    props = [_Prop(name, series) for name, series in table.items()]
+    props = [_Prop(name, _columns.take_apart(table, i), len(ids)) for i, name in enumerate(labels)]
     row_bytes = np.fromiter(map(len, ids), np.intp, len(ids)) + sum(prop.bytes for prop in props)
     return _cut(ids, props, row_bytes)
 

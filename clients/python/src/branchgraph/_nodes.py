@@ -6,7 +6,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from time import monotonic
 
 from google.protobuf import descriptor_pool
@@ -15,13 +15,16 @@ from google.protobuf.message import Message
 
 from branchgraph._config import Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
+from branchgraph._pace import RetryBudget
 from branchgraph._pipeline import Pipeline
-from branchgraph._session import SLOW, M, Session, require_unforked
+from branchgraph._session import SLOW, M, Session
+from branchgraph.v1.transactions_pb2 import Replies
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
 _RESERVE = 0.15
 _OTHER_CANDIDATES = 8
+_LONG_QUEUE_MILLIS = 300
 _CLOSED = "the database was closed; connect again"
 
 # Its own generator: the client neither follows nor disturbs a user's random.seed().
@@ -33,7 +36,7 @@ def backoff(earlier_waits: int) -> None:
     time.sleep(_random.uniform(0, 0.001 * 2 ** min(earlier_waits, 7)))
 
 
-def _is_idempotent(method: str) -> bool:
+def is_idempotent(method: str) -> bool:
     """What the API declares of a call such as "Branches/Fork". It promises nothing of others."""
     service, _, name = method.partition("/")
     try:
@@ -50,6 +53,11 @@ class Node:
     def __init__(self, address: str, nodes: "Nodes") -> None:
         self.address = address
         self.shunned_until = 0.0
+        self.committed_at = 0.0
+        """When it last acknowledged a write, and so reached a majority."""
+        self.partners: Sequence[str] = ()
+        """The nodes that hold the same shards, and take over if this one fails."""
+        self.retries = RetryBudget()
         self._nodes = nodes
         self._lock = threading.Lock()
         self._session: Session | None = None
@@ -78,11 +86,12 @@ class Node:
                 self._on_lanes = {**self._on_lanes, lane: Session(self.address, lane, self._nodes)}
         return self.session()
 
-    def _is_silent(self, session: Session) -> bool:
+    def _is_silent(
+        self, session: Session, test: Callable[[Session], bool] = Session.is_silent
+    ) -> bool:
         """Only a session that is waited on notices silence early, and that may be a lane's."""
-        return session.is_silent() or any(
-            each.greeted and each.end is None and each.is_silent()
-            for each in self._on_lanes.values()
+        return test(session) or any(
+            each.greeted and each.end is None and test(each) for each in self._on_lanes.values()
         )
 
     def is_healthy(self) -> bool:
@@ -96,7 +105,8 @@ class Node:
             return False
         return (
             (session.greeted or not self._failed_before)
-            and not self._is_silent(session)
+            and not session.is_silent()
+            and not self._is_silent(session, Session.is_late)
             and not session.draining
             and monotonic() >= self.shunned_until
         )
@@ -122,7 +132,6 @@ class Node:
 
 class Nodes:
     def __init__(self, config: Config) -> None:
-        require_unforked()
         self.config = config
         self.pipeline = Pipeline()
         self.closed = False
@@ -136,22 +145,30 @@ class Nodes:
     def __len__(self) -> int:
         return len(self._by_address)
 
-    def choose(self, hint: str, avoid: Node | None) -> Node:
-        """`hint` is the address that the cluster recommends; `avoid` has just failed the caller."""
+    def choose(self, hint: str, avoid: Sequence[Node]) -> Node:
+        """`hint` is the address that the cluster recommends; `avoid` have failed the caller."""
         if self._process != os.getpid():  # Its commits' ids would also be the parent's.
             raise InvalidArgument(
                 "a connection does not survive fork(); use threads, or start processes with"
-                " multiprocessing's 'spawn' method and connect in each"
+                " multiprocessing.get_context('spawn')"
             )
-        for node in (self._named(hint), self._home):
-            if node is not None and node is not avoid and node.is_healthy():
+
+        def fits(node: Node) -> bool:
+            return node not in avoid and node.is_healthy()
+
+        hinted = self._named(hint)
+        if hinted is not None and fits(hinted):
+            return hinted
+        # Any other node would have to fetch all that the partners hold.
+        for node in (*map(self._named, hinted.partners if hinted else ()), self._home):
+            if node is not None and fits(node):
                 return node
-        healthy = self._find(lambda node: node is not avoid and node.is_healthy())
-        if healthy is not None:
+        if (healthy := self._find(fits)) is not None:
             self._home = healthy
+            return healthy
         return (
-            healthy
-            or self._find(lambda node: node is not avoid and node.is_responsive())
+            self._find(lambda node: node not in avoid and node.is_responsive())
+            or (self.choose(hint, avoid[-1:]) if len(avoid) > 1 else None)
             or self._find(Node.is_responsive)
             or _random.choice(list(self._by_address.values()))
         )
@@ -166,10 +183,14 @@ class Nodes:
             self._by_address.setdefault(address, Node(address, self))
         return self._by_address.get(address)
 
-    def learn(self, addresses: Iterable[str]) -> None:
-        """Notes nodes that are in service, which may outlast those of the config."""
-        for address in addresses:
-            self._named(address)
+    def learn(self, address: str, replies: Replies) -> None:
+        """Takes in what a node says of itself, and of others, which may outlast the config's."""
+        for other in replies.nodes:
+            self._named(other)
+        if replies.partners:
+            self._by_address[address].partners = replies.partners[:]
+        if replies.queued_millis > _LONG_QUEUE_MILLIS:
+            self.pipeline.hold_back()
 
     def has_alternative_to(self, address: str) -> bool:
         return bool(
@@ -179,26 +200,16 @@ class Nodes:
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None
     ) -> M:
-        """Makes a unary call, again and elsewhere while nodes are unavailable and time is left."""
+        """Makes a unary call that is no change to the catalog."""
         attempts = Attempts(self, timeout)
-        unanswered = False
-        while True:
-            node = attempts.next("")
-            sent = False
-            try:
-                session = node.session()
-                session.await_greeting(attempts.deadline, attempts.may_move())
-                sent = True
-                return session.call(method, request, reply, attempts.deadline, attempts.may_move())
-            except Error as error:
-                unanswered |= sent and (isinstance(error, NodeLost) or self.closed)
-                if isinstance(error, Unavailable) and attempts.failed(node):
-                    continue
-                # Whatever a later try is told, the unanswered one may have been told otherwise.
-                if unanswered and not _is_idempotent(method):
-                    message = f"the change may have been made; look first. Cause: {error}"
-                    raise OutcomeUnknown(message) from None
-                raise
+        try:
+            return attempts.send(method, request, reply)
+        except Error as error:
+            # Whatever a later try is told, the unanswered one may have been told otherwise.
+            if attempts.unanswered:
+                message = f"the change may have been made; look first. Cause: {error}"
+                raise OutcomeUnknown(message) from None
+            raise
 
     def close(self) -> None:
         if self._process != os.getpid():  # The connections are the parent's.
@@ -222,19 +233,42 @@ class Attempts:
         self._nodes = nodes
         self._started_at = monotonic()
         self.deadline = self._started_at + (timeout or nodes.config.timeout)
-        self._failed_node: Node | None = None
+        self.unanswered = False
+        """A call that is not idempotent was sent, and may have acted or may still."""
+        self._failed_nodes: list[Node] = []
         self._failures = 0
         self._slow_failures = 0
         # Once a node has said that it is cut off: that node, and those that may be fresher.
         self._stale_node: Node | None = None
         self._candidates: list[Node] = []
 
+    def send(self, method: str, request: Message, reply: type[M]) -> M:
+        """Makes a unary call, again and elsewhere while nodes are unavailable and time is left."""
+        while True:
+            node = self.next("")
+            sent = False
+            try:
+                session = node.session()
+                session.await_greeting(self.deadline, self.may_move())
+                sent = True
+                return session.call(method, request, reply, self.deadline, self.may_move())
+            except Error as error:
+                if sent and (isinstance(error, NodeLost) or self._nodes.closed):
+                    self.unanswered |= not is_idempotent(method)
+                if not (isinstance(error, Unavailable) and self.failed(node)):
+                    raise
+
+    def postponed(self) -> bool:
+        """Has the same node tried again after a pause; returns whether there is time for that."""
+        self._failures += 2
+        return self.deadline - monotonic() > _RESERVE
+
     def next(self, hint: str) -> Node:
         if self._failures > 1:  # The first change of node is immediate.
             backoff(self._failures)
         self._started_at = monotonic()
         if self._stale_node is None:
-            return self._nodes.choose(hint, self._failed_node)
+            return self._nodes.choose(hint, self._failed_nodes)
         left = [node for node in self._candidates if not node.is_out_of_reach()]
         self._candidates = left[1:] + left[:1]
         return left[0] if left else self._stale_node
@@ -260,9 +294,14 @@ class Attempts:
         return self._slow_failures < 2 or bool(self._candidates)
 
     def attempt_deadline(self) -> float:
-        """The deadline of an attempt that could be repeated: the first leaves time for others."""
-        first = not self._failures and self._stale_node is None
-        return self.share(1 / 4) if first and len(self._nodes) > 1 else self.deadline
+        """The deadline of an attempt that could be repeated.
+
+        The first two leave time for other nodes, since a broken link spoils both of its ends.
+        """
+        others = self._stale_node is None and len(self._nodes) > len(self._failed_nodes) + 1
+        if not others or self._failures > 1:
+            return self.deadline
+        return self.share(1 / 2 if self._failures else 1 / 4)
 
     def share(self, fraction: float) -> float:
         """The moment at which this share of the remaining time is over."""
@@ -273,9 +312,10 @@ class Attempts:
         """Notes a failed attempt, and returns whether there is time for another."""
         now = monotonic()
         self._failures += 1
-        self._failed_node = node
+        self._failed_nodes = [*(each for each in self._failed_nodes if each is not node), node]
         if now - self._started_at > SLOW:
-            # A busy node refuses at once. This one may be cut off from the majority.
-            node.shunned_until = now + _SHUN_TIME
+            # One that still commits is only busy, and the others would pass its work on to it.
+            if now - node.committed_at > SLOW:
+                node.shunned_until = now + _SHUN_TIME
             self._slow_failures += 1
         return self.deadline - now > _RESERVE

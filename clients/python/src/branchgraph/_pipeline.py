@@ -1,15 +1,26 @@
-"""Sees commits to their ends while their callers go on."""
+"""Sees commits to their ends while their callers go on, also when the process is ending."""
 
+import logging
+import os
 import threading
+import weakref
+from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from queue import SimpleQueue
 from time import monotonic
 from typing import NamedTuple
 
+from branchgraph._exit import call_before_exit
+from branchgraph._pace import caller
+
 _UNDER_WAY_MAX = 1024
+_UNDER_WAY_HELD_BACK = 64
+_HOLD_BACK_TIME = 1.0
 _PATIENCE = 0.1
 _TROUBLE_THREADS = 64
+
+_log = logging.getLogger("branchgraph")
 
 
 class Started(NamedTuple):
@@ -21,49 +32,161 @@ class Started(NamedTuple):
     """Does what a blocking commit does from there on."""
 
 
+class _UnreadError:
+    """Only its text: the error itself refers to its future, and would keep that alive."""
+
+    def __init__(self, error: BaseException) -> None:
+        self._text = repr(error)
+        self._reporting = threading.Lock()
+        _process.unread[self] = None
+
+    def dismiss(self) -> None:
+        _process.unread.pop(self, None)
+
+    def report(self, wait: bool = False) -> None:
+        """Logs it once. A process that is ending must `wait` for another thread that is at it."""
+        if self._reporting.acquire(blocking=wait):
+            try:
+                if self in _process.unread:
+                    _log.error("commit_async() failed, and nobody read its error: %s", self._text)
+                    self.dismiss()
+            finally:
+                self._reporting.release()
+
+
+class _Outcome(Future[int]):
+    """A commit's future. An error that nobody reads is logged once nobody can any more."""
+
+    _error: _UnreadError | None = None
+
+    def __del__(self) -> None:
+        self.report()
+
+    def result(self, timeout: float | None = None) -> int:
+        self.exception(timeout)
+        return super().result()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        waits = not self.done()
+        error = super().exception(timeout)
+        if waits:
+            caller.released()
+        if self._error is not None:
+            self._error.dismiss()
+        return error
+
+    def fail(self, error: BaseException) -> None:
+        self._error = _UnreadError(error)
+        self.set_exception(error)
+
+    def report(self) -> None:
+        if self._error is not None:
+            self._error.report()
+
+
+class _Process:
+    """What must be waited for and reported before this process ends."""
+
+    def __init__(self) -> None:
+        self.ending = False
+        self.unread: dict[_UnreadError, None] = {}
+        self._lock = threading.RLock()
+        self._pipelines: weakref.WeakSet[Pipeline] = weakref.WeakSet()
+        self._watched = False
+
+    def note_pipeline(self, pipeline: "Pipeline") -> None:
+        with self._lock:
+            self._pipelines.add(pipeline)
+            first, self._watched = not self._watched, True
+        if first:
+            call_before_exit(self._end)
+
+    def _end(self) -> None:
+        with self._lock:
+            self.ending = True
+            pipelines = list(self._pipelines)
+        for pipeline in pipelines:
+            pipeline.drain()
+        for error in list(self.unread):
+            error.report(wait=True)
+
+    def forget_parent(self) -> None:
+        _Process.__init__(self)
+
+
+_process = _Process()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_process.forget_parent)
+
+
 class Pipeline:
     """One thread collects the commits that simply succeed, in the order sent.
 
-    One that is late or has failed goes to a pool, where it holds up no other while it waits, moves
-    to another node, or is resolved.
+    One that is late or has failed goes to further threads, where it holds up no other while it
+    waits, moves to another node, or is resolved. They are its own: an executor takes no work once
+    the main thread has ended.
     """
 
     def __init__(self) -> None:
-        self._sent: SimpleQueue[tuple[Started, Future[int], float] | None] = SimpleQueue()
-        self._pool = ThreadPoolExecutor(_TROUBLE_THREADS, "branchgraph-commit")
+        self._sent: SimpleQueue[tuple[Started, _Outcome, float] | None] = SimpleQueue()
+        self._troubled: deque[tuple[Started, _Outcome]] = deque()
+        self._trouble_threads = 0
         self._collector: threading.Thread | None = None
         self._changed = threading.Condition(threading.Lock())
         self._under_way = 0
+        self._held_back_until = 0.0
         self._thread = threading.local()
 
     def submit(self, start: Callable[[], Started]) -> "Future[int]":
         """Waits for room, unless it is called by a future's callback, which holds up the rest."""
-        with self._changed:
-            while self._under_way >= _UNDER_WAY_MAX and not self._in_callback():
-                self._changed.wait()
-            if self._collector is None:
-                self._collector = threading.Thread(
-                    target=self._collect, name="branchgraph-commits", daemon=True
-                )
-                self._collector.start()
-            self._under_way += 1
-        future: Future[int] = Future()
-        future.set_running_or_notify_cancel()
+        outcome = _Outcome()
+        outcome.set_running_or_notify_cancel()
+        if self._collector is None:
+            _process.note_pipeline(self)
+        if self._in_callback():  # An answer has led to a new commit, as in a loop.
+            caller.released()
+        if not self._admit():
+            _settle(start(), outcome)
+            outcome.report()
+            return outcome
         try:
-            self._sent.put((start(), future, monotonic() + _PATIENCE))
+            self._sent.put((start(), outcome, monotonic() + _PATIENCE))
         except BaseException:
             self._ended()
             raise
-        return future
+        return outcome
 
-    def close(self) -> None:
+    def hold_back(self) -> None:
+        """Leaves less room for a while: a node has a queue, which more commits would only join."""
+        self._held_back_until = monotonic() + _HOLD_BACK_TIME
+
+    def drain(self) -> None:
         """Waits for the commits under way, each of which ends within its timeout."""
         with self._changed:
             while self._under_way and not self._in_callback():
                 self._changed.wait()
+
+    def close(self) -> None:
+        self.drain()
+        with self._changed:
             if self._collector is not None:
                 self._collector = None
                 self._sent.put(None)
+
+    def _admit(self) -> bool:
+        """False once the process is ending, when nothing would wait for the commit."""
+        with self._changed:
+            while self._under_way >= self._room() and not self._in_callback():
+                self._changed.wait()
+            if _process.ending and not self._in_callback():
+                return False
+            if self._collector is None:
+                self._collector = _start_daemon(self._collect)
+            self._under_way += 1
+            return True
+
+    def _room(self) -> int:
+        return _UNDER_WAY_HELD_BACK if monotonic() < self._held_back_until else _UNDER_WAY_MAX
 
     def _in_callback(self) -> bool:
         return hasattr(self._thread, "finishes")
@@ -76,24 +199,35 @@ class Pipeline:
         oldest = self._sent.get()
         if oldest is None:
             return False
-        commit, future, late_at = oldest
+        commit, outcome, late_at = oldest
         if commit.succeeds_within(max(0, late_at - monotonic())):
-            self._finish(commit, future)
+            self._finish(commit, outcome)
             return True
+        with self._changed:
+            self._troubled.append((commit, outcome))
+            if self._trouble_threads == _TROUBLE_THREADS:
+                return True
+            self._trouble_threads += 1
         try:
-            self._pool.submit(self._finish, commit, future)
-        except RuntimeError:  # The interpreter is exiting, and starts no more threads.
-            self._finish(commit, future)
+            _start_daemon(self._finish_troubled)
+        except RuntimeError:  # No more threads are to be had.
+            self._finish_troubled()
         return True
 
-    def _finish(self, commit: Started, future: "Future[int]") -> None:
+    def _finish_troubled(self) -> None:
+        while True:
+            with self._changed:
+                if not self._troubled:
+                    self._trouble_threads -= 1
+                    return
+                troubled = self._troubled.popleft()
+            self._finish(*troubled)
+            del troubled  # It may be all that keeps the database, whose closing takes the lock.
+
+    def _finish(self, commit: Started, outcome: _Outcome) -> None:
         self._thread.finishes = True
         try:
-            stamp = commit.finish()
-        except BaseException as error:
-            future.set_exception(error)
-        else:
-            future.set_result(stamp)
+            _settle(commit, outcome)
         finally:
             self._ended()
 
@@ -101,3 +235,18 @@ class Pipeline:
         with self._changed:
             self._under_way -= 1
             self._changed.notify_all()
+
+
+def _settle(commit: Started, outcome: _Outcome) -> None:
+    try:
+        stamp = commit.finish()
+    except BaseException as error:
+        outcome.fail(error)
+    else:
+        outcome.set_result(stamp)
+
+
+def _start_daemon(work: Callable[[], None]) -> threading.Thread:
+    thread = threading.Thread(target=work, name="branchgraph-commits", daemon=True)
+    thread.start()
+    return thread

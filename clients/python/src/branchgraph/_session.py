@@ -3,7 +3,7 @@
 import itertools
 import os
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import Any, Protocol, TypeVar
@@ -13,6 +13,7 @@ from google.protobuf.message import Message
 
 from branchgraph._config import Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, from_rpc
+from branchgraph._pace import caller
 from branchgraph.v1.transactions_pb2 import Replies, Reply, Request, Requests
 
 M = TypeVar("M", bound=Message)
@@ -20,12 +21,14 @@ M = TypeVar("M", bound=Message)
 SLOW = 0.5  # A node that takes this long to fail a call may be cut off from the majority.
 _PING_WHEN_WAITING = 0.2
 _PING_WHEN_IDLE = 5.0
+_LATE_AFTER = 0.15
 _SILENT_AFTER = 0.75
 _DEAD_AFTER = 30.0
 _BATCH_BYTES = 256 << 10
 # Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
 _REQUEST_BYTES_MAX = 95 << 20
 _PING = b""  # An empty batch.
+_PATIENT = Requests(patient=True).SerializeToString()
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 128 << 20),
     ("grpc.max_metadata_size", 1 << 20),
@@ -45,7 +48,7 @@ def require_unforked() -> None:
     if _grpc_process is not None and _grpc_process != os.getpid():
         raise InvalidArgument(
             "this process was forked from one that had connected, and gRPC does not survive fork();"
-            " use threads, or multiprocessing's 'spawn' method, and connect in each process"
+            " use threads, or start processes with multiprocessing.get_context('spawn')"
         )
 
 
@@ -56,7 +59,11 @@ class Cluster(Protocol):
 
     def has_alternative_to(self, address: str) -> bool: ...
 
-    def learn(self, addresses: Iterable[str]) -> None: ...
+    def learn(self, address: str, replies: Replies) -> None: ...
+
+
+_Outgoing = tuple[bytes, bool]
+"""A serialized batch, and whether its caller is in a hurry."""
 
 
 class Waiter:
@@ -83,6 +90,7 @@ class Session:
 
     def __init__(self, address: str, lane: int, cluster: Cluster) -> None:
         """`lane` names the node's thread that is to serve it; 0 leaves that to the node."""
+        require_unforked()
         self.address = address
         self.opened_at = monotonic()
         self.end: Error | None = None
@@ -96,7 +104,7 @@ class Session:
         self._settled = threading.Event()  # Greeted, or ended.
         self._ids = itertools.count(1)
         self._waiters: dict[int, Waiter] = {}
-        self._outbox: SimpleQueue[bytes | None] = SimpleQueue()
+        self._outbox: SimpleQueue[_Outgoing | None] = SimpleQueue()
         self._headers = [("authorization", f"Bearer {cluster.config.token}")]
         if lane:
             self._headers.append(("branchgraph-lane", str(lane)))
@@ -106,6 +114,10 @@ class Session:
         )(self._batches(), metadata=self._headers)
         self._reader = threading.Thread(target=self._read, name="branchgraph-session", daemon=True)
         self._reader.start()
+
+    def is_late(self) -> bool:
+        """Too early to give up on its calls, but those sent now might have to be moved as well."""
+        return self.greeted and self._silence() > _LATE_AFTER
 
     def is_silent(self) -> bool:
         return self._silence() > _SILENT_AFTER
@@ -131,7 +143,7 @@ class Session:
         batch = _batch_of(request)
         self._waiters[number] = waiter = Waiter(number)
         if self.end is None:
-            self._outbox.put(batch)
+            self._outbox.put((batch, caller.is_hurried()))
         return waiter
 
     def receive(self, waiter: Waiter, deadline: float, movable: bool) -> Reply:
@@ -139,6 +151,7 @@ class Session:
         try:
             if self.end is None and waiter.reply is None:
                 self._await(waiter.wait, deadline, movable)
+                caller.released()
         finally:
             self._waiters.pop(waiter.number, None)
         if waiter.reply is None:
@@ -150,7 +163,7 @@ class Session:
         if self.end is None:
             request = Request(transaction=transaction)
             request.rollback.SetInParent()
-            self._outbox.put(_batch_of(request))
+            self._outbox.put((_batch_of(request), False))
 
     def call(
         self, method: str, request: Message, reply: type[M], deadline: float, movable: bool
@@ -213,7 +226,7 @@ class Session:
                 raise NodeLost.at(self.address, "it fell silent")
             if self._pinged_at is None and now - self._heard_at > _PING_WHEN_WAITING:
                 self._pinged_at = now
-                self._outbox.put(_PING)
+                self._outbox.put((_PING, False))
             self._check_alive()
 
     def _silence(self) -> float:
@@ -233,21 +246,24 @@ class Session:
         """Runs on gRPC's sender thread. Serialized batches merge by concatenation."""
         while True:
             try:
-                batch = self._outbox.get(timeout=_PING_WHEN_IDLE)
+                first = self._outbox.get(timeout=_PING_WHEN_IDLE)
             except Empty:
                 self._check_alive()
                 self._pinged_at = self._pinged_at or monotonic()
-                batch = _PING
-            if batch is None:
+                first = _PING, False
+            if first is None:
                 return
-            gathered = bytearray(batch)
+            gathered, hurried = bytearray(first[0]), first[1]
             while gathered and len(gathered) < _BATCH_BYTES and not self._outbox.empty():
                 more = self._outbox.get()
                 if more is None:
                     return
-                if more == _PING:  # It only gets its answer if it travels alone.
-                    yield more
-                gathered += more
+                if more[0] == _PING:  # It only gets its answer if it travels alone.
+                    yield _PING
+                gathered += more[0]
+                hurried |= more[1]
+            if gathered and not hurried:
+                gathered += _PATIENT
             yield bytes(gathered)
 
     def _read(self) -> None:
@@ -270,7 +286,7 @@ class Session:
         self._cluster_now = max(self._cluster_now, replies.now)
         self.draining |= replies.draining
         self._cut_off = replies.cut_off
-        self._cluster.learn(replies.nodes)
+        self._cluster.learn(self.address, replies)
         if not self.greeted:
             self.greeted = True
             self._settled.set()

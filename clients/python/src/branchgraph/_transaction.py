@@ -5,15 +5,16 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from types import TracebackType
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, NoReturn
 
 from branchgraph import _values
 from branchgraph._conversation import Conversation
 from branchgraph._errors import InvalidArgument
+from branchgraph._inherited import InheritedFrames
 from branchgraph._pipeline import Started
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
-from branchgraph.v1.frames_pb2 import Frame
+from branchgraph.v1.frames_pb2 import Frame, FramePage, ReadFrame
 from branchgraph.v1.transactions_pb2 import (
     Edit,
     Found,
@@ -24,6 +25,9 @@ from branchgraph.v1.transactions_pb2 import (
     SetContent,
     SetProps,
 )
+
+if TYPE_CHECKING:
+    from branchgraph._frames import Rows
 
 _EDITS_MAX = 100_000
 _BYTES_MAX = 64 << 20
@@ -42,7 +46,10 @@ class Transaction:
     clean exit and rolls back on an exception.
     """
 
-    def __init__(self, conversation: Conversation, owner: object) -> None:
+    def __init__(
+        self, conversation: Conversation, inherited: InheritedFrames, owner: object
+    ) -> None:
+        self._inherited = inherited
         self._conversation = conversation
         self._owner = owner  # A database closes once nothing refers to it.
         self._lock = threading.Lock()
@@ -52,6 +59,9 @@ class Transaction:
         self._state: Literal["open", "committing", "rolled back"] = "open"
         self._stamp: int | None = None
         self._outcome: Future[int] | None = None
+
+    def __reduce__(self) -> NoReturn:
+        raise InvalidArgument("a transaction is tied to its process; pass its branch instead")
 
     def __enter__(self) -> "Transaction":
         return self
@@ -125,22 +135,32 @@ class Transaction:
         type: str | None = None,
         props: Iterable[str] | None = None,
         ids: Iterable[str] | None = None,
+        *,
+        missing_ok: bool = False,
     ) -> Any:
         """A pandas DataFrame indexed by id, with a column for each prop, or each one given.
 
         It has the entities of a type or of all types, in no useful order. With `ids` it has only
-        those, in the order asked, and no row for one that does not exist.
+        those, in the order asked, and no row for one that does not exist. A given prop that none
+        of the rows has is an error, unless `missing_ok`.
         """
         from branchgraph import _frames
 
-        names = None if props is None else _values.texts("the props", props)
+        names = None if props is None else _frames.names(props)
         request = _frame_request(type, names, self._edit_count, links=False)
         if ids is None:
-            return _frames.entities(list(self._frames(request)), names)
+            return self._rows(request).entities(names, missing_ok)
         wanted = _values.texts("the ids", ids)
-        return _frames.entities(list(self._frames_of(wanted, request)), names)
+        pages = list(self._frames_of(wanted, request))
+        return _frames.Rows.decode(pages, links=False).entities(names, missing_ok)
 
-    def links_frame(self, type: str | None = None, props: Iterable[str] | None = None) -> Any:
+    def links_frame(
+        self,
+        type: str | None = None,
+        props: Iterable[str] | None = None,
+        *,
+        missing_ok: bool = False,
+    ) -> Any:
         """A pandas DataFrame of the links of a type or of all types, in no useful order.
 
         Its columns are source, type, target and key, and then the props, or those given. A prop
@@ -148,9 +168,9 @@ class Transaction:
         """
         from branchgraph import _frames
 
-        names = None if props is None else _values.texts("the props", props)
+        names = None if props is None else _frames.names(props)
         request = _frame_request(type, names, self._edit_count, links=True)
-        return _frames.links(list(self._frames(request)), names)
+        return self._rows(request).links(names, missing_ok)
 
     def links_from(self, id: str, type: str | None = None) -> Iterator[Link]:
         """Outgoing links, fetched page by page as the iterator advances."""
@@ -354,6 +374,7 @@ class Transaction:
 
         Commits that are under way together take effect in any order. With 1,024 of them, this
         waits for room. The future's callbacks run on the client's threads, and must not block.
+        The process does not exit before the commit has ended. An error that nobody reads is logged.
         """
         with self._lock:
             if self._outcome is None:
@@ -424,12 +445,35 @@ class Transaction:
                 return
             request.scan.cursor = page.cursor
 
-    def _frames(self, request: Request) -> Iterator[Frame]:
+    def _rows(self, request: Request) -> "Rows":
+        """A whole frame. In a fork, what that inherits is fetched only if it has not been kept."""
+        from branchgraph._frames import Rows
+
+        def rows(pages: list[FramePage], field: str = "frames") -> Rows:
+            frames = [frame for page in pages for frame in getattr(page, field)]
+            return Rows.decode(frames, request.frame.links)
+
+        pages = self._frame_pages(request, ReadFrame.CHANGES)
+        if not pages[0].HasField("inheritance"):
+            return rows(pages)
+        inherited = self._inherited.get(
+            pages[0].inheritance,
+            request.frame,
+            lambda: rows(self._frame_pages(request, ReadFrame.INHERITED)),
+        )
+        return inherited.changed(rows(pages, "dropped"), rows(pages))
+
+    def _frame_pages(self, first: Request, part: "ReadFrame.Part") -> list[FramePage]:
+        request = Request(edits_seen=first.edits_seen, frame=first.frame)
+        request.frame.part = part
+        pages: list[FramePage] = []
         while True:
             page = self._ask(request).frame
-            yield from page.frames
+            if request.frame.part == ReadFrame.CHANGES and not page.HasField("inheritance"):
+                pages, request.frame.part = [], ReadFrame.WHOLE  # The node has started afresh.
+            pages.append(page)
             if not page.cursor:
-                return
+                return pages
             request.frame.cursor = page.cursor
 
     def _frames_of(self, ids: list[str], request: Request) -> Iterator[Frame]:

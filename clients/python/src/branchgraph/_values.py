@@ -108,7 +108,7 @@ def _encode(name: str, value: Any, into: graph_pb2.Value, in_list: bool) -> None
         into.list.SetInParent()
         for item in value:
             _encode(name, item, into.list.values.add(), in_list=True)
-    elif _is_numpy(value):
+    elif _is_numpy(value) and not (in_list and value.ndim):
         _encode(name, value.tolist(), into, in_list)
     else:
         wanted = "a bool, int, float, str, bytes or a flat list of those"
@@ -118,8 +118,10 @@ def _encode(name: str, value: Any, into: graph_pb2.Value, in_list: bool) -> None
 def _is_numpy(value: Any) -> bool:
     """Whether `tolist` gives plain values that mean the same; for a date it would not."""
     dtype = getattr(value, "dtype", None)
-    kind = getattr(dtype, "kind", None)
-    return kind in ("b", "i", "u", "U", "S") or (kind == "f" and value.dtype.itemsize <= 8)
+    kind = getattr(dtype, "kind", None) if hasattr(value, "tolist") else None
+    return kind in ("b", "i", "u", "U", "S", "T", "O") or (
+        kind == "f" and value.dtype.itemsize <= 8
+    )
 
 
 def text(what: str, value: object) -> str:

@@ -1,3 +1,4 @@
+from branchgraph.v1 import changes_pb2 as _changes_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -6,22 +7,26 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AlterBranchRequest(_message.Message):
-    __slots__ = ["name", "ttl_millis", "writers"]
+    __slots__ = ["name", "request_id", "ticket", "ttl_millis", "writers"]
     class Writers(_message.Message):
         __slots__ = ["users"]
         USERS_FIELD_NUMBER: _ClassVar[int]
         users: _containers.RepeatedScalarFieldContainer[str]
         def __init__(self, users: _Optional[_Iterable[str]] = ...) -> None: ...
     NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     WRITERS_FIELD_NUMBER: _ClassVar[int]
     name: str
+    request_id: int
+    ticket: _changes_pb2.Ticket
     ttl_millis: int
     writers: AlterBranchRequest.Writers
-    def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "parent", "parent_id", "ref", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "writers"]
     BEST_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FORKED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -29,8 +34,10 @@ class BranchInfo(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     MIRROR_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_ID_FIELD_NUMBER: _ClassVar[int]
+    PARTNERS_FIELD_NUMBER: _ClassVar[int]
     REF_FIELD_NUMBER: _ClassVar[int]
     WRITERS_FIELD_NUMBER: _ClassVar[int]
     best_node: str
@@ -40,11 +47,13 @@ class BranchInfo(_message.Message):
     id: int
     mirror: bool
     name: str
+    owner: str
     parent: str
     parent_id: int
+    partners: _containers.RepeatedScalarFieldContainer[str]
     ref: str
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]
@@ -55,12 +64,32 @@ class BranchList(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[BranchInfo, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class BranchName(_message.Message):
-    __slots__ = ["name", "request_id"]
+    __slots__ = ["name", "request_id", "ticket"]
     NAME_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     name: str
     request_id: int
-    def __init__(self, name: _Optional[str] = ..., request_id: _Optional[int] = ...) -> None: ...
+    ticket: _changes_pb2.Ticket
+    def __init__(self, name: _Optional[str] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
+
+class BranchUsage(_message.Message):
+    __slots__ = ["bytes", "commits", "commits_per_second", "last_write_unix_millis", "name", "owner", "partial"]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    COMMITS_FIELD_NUMBER: _ClassVar[int]
+    COMMITS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    LAST_WRITE_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    bytes: int
+    commits: int
+    commits_per_second: float
+    last_write_unix_millis: int
+    name: str
+    owner: str
+    partial: bool
+    def __init__(self, name: _Optional[str] = ..., owner: _Optional[str] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., last_write_unix_millis: _Optional[int] = ..., partial: bool = ..., commits: _Optional[int] = ...) -> None: ...
 
 class FindStampRequest(_message.Message):
     __slots__ = ["branch", "when"]
@@ -71,20 +100,22 @@ class FindStampRequest(_message.Message):
     def __init__(self, branch: _Optional[str] = ..., when: _Optional[str] = ...) -> None: ...
 
 class ForkRequest(_message.Message):
-    __slots__ = ["at", "names", "parent", "parent_generation", "request_id", "ttl_millis"]
+    __slots__ = ["at", "names", "parent", "parent_generation", "request_id", "ticket", "ttl_millis"]
     AT_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_GENERATION_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     at: int
     names: _containers.RepeatedScalarFieldContainer[str]
     parent: int
     parent_generation: int
     request_id: int
+    ticket: _changes_pb2.Ticket
     ttl_millis: int
-    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., parent_generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., parent_generation: _Optional[int] = ...) -> None: ...
 
 class ListBranchesRequest(_message.Message):
     __slots__ = ["cursor"]
@@ -93,19 +124,29 @@ class ListBranchesRequest(_message.Message):
     def __init__(self, cursor: _Optional[str] = ...) -> None: ...
 
 class Tag(_message.Message):
-    __slots__ = ["branch", "name", "request_id", "stamp"]
+    __slots__ = ["branch", "name", "request_id", "stamp", "ticket"]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     branch: str
     name: str
     request_id: int
     stamp: int
-    def __init__(self, branch: _Optional[str] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., request_id: _Optional[int] = ...) -> None: ...
+    ticket: _changes_pb2.Ticket
+    def __init__(self, branch: _Optional[str] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class TagList(_message.Message):
     __slots__ = ["tags"]
     TAGS_FIELD_NUMBER: _ClassVar[int]
     tags: _containers.RepeatedCompositeFieldContainer[Tag]
     def __init__(self, tags: _Optional[_Iterable[_Union[Tag, _Mapping]]] = ...) -> None: ...
+
+class UsageList(_message.Message):
+    __slots__ = ["branches", "cursor"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedCompositeFieldContainer[BranchUsage]
+    cursor: str
+    def __init__(self, branches: _Optional[_Iterable[_Union[BranchUsage, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...

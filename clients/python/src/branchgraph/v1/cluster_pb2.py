@@ -11,9 +11,10 @@ from google.protobuf import symbol_database as _symbol_database
 _sym_db = _symbol_database.Default()
 
 
+from branchgraph.v1 import changes_pb2 as branchgraph_dot_v1_dot_changes__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/cluster.proto\x12\x0e\x62ranchgraph.v1\"\r\n\x0bStatusQuery\"\xee\x02\n\rClusterStatus\x12\x0f\n\x07healthy\x18\x01 \x01(\x08\x12\x10\n\x08problems\x18\x02 \x03(\t\x12)\n\x05nodes\x18\x03 \x03(\x0b\x32\x1a.branchgraph.v1.NodeStatus\x12+\n\x06shards\x18\x04 \x03(\x0b\x32\x1b.branchgraph.v1.ShardStatus\x12\x12\n\ncluster_id\x18\x05 \x01(\t\x12\x10\n\x08replicas\x18\x06 \x01(\r\x12\x18\n\x10retention_millis\x18\x07 \x01(\x03\x12\x10\n\x08\x62ranches\x18\x08 \x01(\r\x12\x12\n\nlag_millis\x18\t \x01(\x03\x12\x0f\n\x07\x63hanges\x18\n \x01(\r\x12\x0b\n\x03now\x18\x0b \x01(\x03\x12/\n\x0e\x63ommit_latency\x18\x0c \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12-\n\x0cread_latency\x18\r \x01(\x0b\x32\x17.branchgraph.v1.Latency\"B\n\x07Latency\x12\x0f\n\x07samples\x18\x01 \x01(\x04\x12\x12\n\np50_millis\x18\x02 \x01(\x01\x12\x12\n\np99_millis\x18\x03 \x01(\x01\"\xc5\x03\n\nNodeStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x14\n\x0cpeer_address\x18\x03 \x01(\t\x12\x0c\n\x04host\x18\x04 \x01(\t\x12\x0c\n\x04zone\x18\x05 \x01(\t\x12/\n\x05state\x18\x06 \x01(\x0e\x32 .branchgraph.v1.NodeStatus.State\x12\x10\n\x08replicas\x18\x07 \x01(\r\x12\x0f\n\x07leaders\x18\x08 \x01(\r\x12\r\n\x05\x62ytes\x18\t \x01(\x03\x12\x1a\n\x12\x63ommits_per_second\x18\n \x01(\x01\x12\x18\n\x10reads_per_second\x18\x0b \x01(\x01\x12\x1b\n\x13\x63lock_offset_millis\x18\x0c \x01(\x03\x12/\n\x0e\x63ommit_latency\x18\r \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12-\n\x0cread_latency\x18\x0e \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12\x0c\n\x04\x64isk\x18\x0f \x01(\x06\"B\n\x05State\x12\x06\n\x02UP\x10\x00\x12\x08\n\x04\x44OWN\x10\x01\x12\x0c\n\x08\x44RAINING\x10\x02\x12\x0c\n\x08RETIRING\x10\x03\x12\x0b\n\x07RETIRED\x10\x04\"\xdf\x01\n\x0bShardStatus\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0c\n\x04\x66rom\x18\x02 \x01(\x03\x12\n\n\x02to\x18\x03 \x01(\x03\x12\x0e\n\x06leader\x18\x04 \x01(\t\x12\x10\n\x08replicas\x18\x05 \x03(\t\x12\x0e\n\x06\x62\x65hind\x18\x06 \x03(\t\x12\x12\n\nlag_millis\x18\x07 \x01(\x03\x12\r\n\x05\x62ytes\x18\x08 \x01(\x03\x12\x1a\n\x12\x63ommits_per_second\x18\t \x01(\x01\x12\x18\n\x10reads_per_second\x18\n \x01(\x01\x12\x0e\n\x06\x63hange\x18\x0b \x01(\t\x12\x0f\n\x07healthy\x18\x0c \x01(\x08\"-\n\rRetireRequest\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06\x63\x61ncel\x18\x02 \x01(\x08\")\n\x0cSplitRequest\x12\r\n\x05shard\x18\x01 \x01(\r\x12\n\n\x02\x61t\x18\x02 \x01(\x03\"6\n\x0bMoveRequest\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x0c\n\x04\x66rom\x18\x02 \x01(\t\x12\n\n\x02to\x18\x03 \x01(\t\"\n\n\x08\x41\x63\x63\x65pted2\xaf\x02\n\x07\x43luster\x12L\n\tGetStatus\x12\x1b.branchgraph.v1.StatusQuery\x1a\x1d.branchgraph.v1.ClusterStatus\"\x03\x90\x02\x01\x12J\n\nRetireNode\x12\x1d.branchgraph.v1.RetireRequest\x1a\x18.branchgraph.v1.Accepted\"\x03\x90\x02\x02\x12\x44\n\nSplitShard\x12\x1c.branchgraph.v1.SplitRequest\x1a\x18.branchgraph.v1.Accepted\x12\x44\n\x0bMoveReplica\x12\x1b.branchgraph.v1.MoveRequest\x1a\x18.branchgraph.v1.AcceptedB%\n\x13org.branchgraph.apiB\x0c\x43lusterProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/cluster.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/changes.proto\"\r\n\x0bStatusQuery\"\xba\x03\n\rClusterStatus\x12\x0f\n\x07healthy\x18\x01 \x01(\x08\x12\x10\n\x08problems\x18\x02 \x03(\t\x12)\n\x05nodes\x18\x03 \x03(\x0b\x32\x1a.branchgraph.v1.NodeStatus\x12+\n\x06shards\x18\x04 \x03(\x0b\x32\x1b.branchgraph.v1.ShardStatus\x12\x12\n\ncluster_id\x18\x05 \x01(\t\x12\x10\n\x08replicas\x18\x06 \x01(\r\x12\x18\n\x10retention_millis\x18\x07 \x01(\x03\x12\x10\n\x08\x62ranches\x18\x08 \x01(\r\x12\x12\n\nlag_millis\x18\t \x01(\x03\x12\x0f\n\x07\x63hanges\x18\n \x01(\r\x12\x0b\n\x03now\x18\x0b \x01(\x03\x12/\n\x0e\x63ommit_latency\x18\x0c \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12-\n\x0cread_latency\x18\r \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12\x0e\n\x06recent\x18\x0e \x03(\t\x12!\n\x14sync_sent_ago_millis\x18\x0f \x01(\x03H\x00\x88\x01\x01\x42\x17\n\x15_sync_sent_ago_millis\"B\n\x07Latency\x12\x0f\n\x07samples\x18\x01 \x01(\x04\x12\x12\n\np50_millis\x18\x02 \x01(\x01\x12\x12\n\np99_millis\x18\x03 \x01(\x01\"\x96\x04\n\nNodeStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x14\n\x0cpeer_address\x18\x03 \x01(\t\x12\x0c\n\x04host\x18\x04 \x01(\t\x12\x0c\n\x04zone\x18\x05 \x01(\t\x12/\n\x05state\x18\x06 \x01(\x0e\x32 .branchgraph.v1.NodeStatus.State\x12\x10\n\x08replicas\x18\x07 \x01(\r\x12\x0f\n\x07leaders\x18\x08 \x01(\r\x12\r\n\x05\x62ytes\x18\t \x01(\x03\x12\x1a\n\x12\x63ommits_per_second\x18\n \x01(\x01\x12\x18\n\x10reads_per_second\x18\x0b \x01(\x01\x12\x1b\n\x13\x63lock_offset_millis\x18\x0c \x01(\x03\x12/\n\x0e\x63ommit_latency\x18\r \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12-\n\x0cread_latency\x18\x0e \x01(\x0b\x32\x17.branchgraph.v1.Latency\x12\x0c\n\x04\x64isk\x18\x0f \x01(\x06\x12)\n\x08\x64isk_use\x18\x10 \x01(\x0b\x32\x17.branchgraph.v1.DiskUse\x12\x10\n\x08refusals\x18\x11 \x01(\x04\x12\x12\n\noverloaded\x18\x12 \x01(\x08\"B\n\x05State\x12\x06\n\x02UP\x10\x00\x12\x08\n\x04\x44OWN\x10\x01\x12\x0c\n\x08\x44RAINING\x10\x02\x12\x0c\n\x08RETIRING\x10\x03\x12\x0b\n\x07RETIRED\x10\x04\"\xcc\x01\n\x07\x44iskUse\x12\x13\n\x0btotal_bytes\x18\x01 \x01(\x03\x12\x12\n\nfree_bytes\x18\x02 \x01(\x03\x12\x15\n\rreserve_bytes\x18\x03 \x01(\x03\x12\x13\n\x0bstore_bytes\x18\x04 \x01(\x03\x12\x11\n\tlog_bytes\x18\x05 \x01(\x03\x12\x17\n\x0fset_aside_bytes\x18\x06 \x01(\x03\x12\x0b\n\x03low\x18\x07 \x01(\x08\x12\x0c\n\x04\x66ull\x18\x08 \x01(\x08\x12\x0e\n\x06\x64\x61mage\x18\t \x01(\t\x12\x15\n\rbeyond_repair\x18\n \x01(\x08\"\xdf\x01\n\x0bShardStatus\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0c\n\x04\x66rom\x18\x02 \x01(\x03\x12\n\n\x02to\x18\x03 \x01(\x03\x12\x0e\n\x06leader\x18\x04 \x01(\t\x12\x10\n\x08replicas\x18\x05 \x03(\t\x12\x0e\n\x06\x62\x65hind\x18\x06 \x03(\t\x12\x12\n\nlag_millis\x18\x07 \x01(\x03\x12\r\n\x05\x62ytes\x18\x08 \x01(\x03\x12\x1a\n\x12\x63ommits_per_second\x18\t \x01(\x01\x12\x18\n\x10reads_per_second\x18\n \x01(\x01\x12\x0e\n\x06\x63hange\x18\x0b \x01(\t\x12\x0f\n\x07healthy\x18\x0c \x01(\x08\"i\n\rRetireRequest\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06\x63\x61ncel\x18\x02 \x01(\x08\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"e\n\x0cSplitRequest\x12\r\n\x05shard\x18\x01 \x01(\r\x12\n\n\x02\x61t\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"r\n\x0bMoveRequest\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x0c\n\x04\x66rom\x18\x02 \x01(\t\x12\n\n\x02to\x18\x03 \x01(\t\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"2\n\rReviveRequest\x12\x0c\n\x04lost\x18\x01 \x03(\t\x12\x13\n\x0b\x61\x63\x63\x65pt_loss\x18\x02 \x01(\x08\"|\n\x07Revival\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x10\n\x08survivor\x18\x02 \x01(\t\x12\x10\n\x08obstacle\x18\x03 \x01(\t\x12\x12\n\nkept_stamp\x18\x04 \x01(\x03\x12\x18\n\x10kept_unix_millis\x18\x05 \x01(\x03\x12\x10\n\x08\x62ranches\x18\x06 \x03(\t\"8\n\x0bRevivalList\x12)\n\x08revivals\x18\x01 \x03(\x0b\x32\x17.branchgraph.v1.Revival\"\n\n\x08\x41\x63\x63\x65pted2\xfb\x02\n\x07\x43luster\x12L\n\tGetStatus\x12\x1b.branchgraph.v1.StatusQuery\x1a\x1d.branchgraph.v1.ClusterStatus\"\x03\x90\x02\x01\x12\x45\n\nRetireNode\x12\x1d.branchgraph.v1.RetireRequest\x1a\x18.branchgraph.v1.Accepted\x12\x44\n\nSplitShard\x12\x1c.branchgraph.v1.SplitRequest\x1a\x18.branchgraph.v1.Accepted\x12\x44\n\x0bMoveReplica\x12\x1b.branchgraph.v1.MoveRequest\x1a\x18.branchgraph.v1.Accepted\x12O\n\x0cReviveShards\x12\x1d.branchgraph.v1.ReviveRequest\x1a\x1b.branchgraph.v1.RevivalList\"\x03\x90\x02\x02\x42%\n\x13org.branchgraph.apiB\x0c\x43lusterProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.cluster_pb2', globals())
@@ -23,28 +24,36 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   DESCRIPTOR._serialized_options = b'\n\023org.branchgraph.apiB\014ClusterProtoP\001'
   _CLUSTER.methods_by_name['GetStatus']._options = None
   _CLUSTER.methods_by_name['GetStatus']._serialized_options = b'\220\002\001'
-  _CLUSTER.methods_by_name['RetireNode']._options = None
-  _CLUSTER.methods_by_name['RetireNode']._serialized_options = b'\220\002\002'
-  _STATUSQUERY._serialized_start=48
-  _STATUSQUERY._serialized_end=61
-  _CLUSTERSTATUS._serialized_start=64
-  _CLUSTERSTATUS._serialized_end=430
-  _LATENCY._serialized_start=432
-  _LATENCY._serialized_end=498
-  _NODESTATUS._serialized_start=501
-  _NODESTATUS._serialized_end=954
-  _NODESTATUS_STATE._serialized_start=888
-  _NODESTATUS_STATE._serialized_end=954
-  _SHARDSTATUS._serialized_start=957
-  _SHARDSTATUS._serialized_end=1180
-  _RETIREREQUEST._serialized_start=1182
-  _RETIREREQUEST._serialized_end=1227
-  _SPLITREQUEST._serialized_start=1229
-  _SPLITREQUEST._serialized_end=1270
-  _MOVEREQUEST._serialized_start=1272
-  _MOVEREQUEST._serialized_end=1326
-  _ACCEPTED._serialized_start=1328
-  _ACCEPTED._serialized_end=1338
-  _CLUSTER._serialized_start=1341
-  _CLUSTER._serialized_end=1644
+  _CLUSTER.methods_by_name['ReviveShards']._options = None
+  _CLUSTER.methods_by_name['ReviveShards']._serialized_options = b'\220\002\002'
+  _STATUSQUERY._serialized_start=78
+  _STATUSQUERY._serialized_end=91
+  _CLUSTERSTATUS._serialized_start=94
+  _CLUSTERSTATUS._serialized_end=536
+  _LATENCY._serialized_start=538
+  _LATENCY._serialized_end=604
+  _NODESTATUS._serialized_start=607
+  _NODESTATUS._serialized_end=1141
+  _NODESTATUS_STATE._serialized_start=1075
+  _NODESTATUS_STATE._serialized_end=1141
+  _DISKUSE._serialized_start=1144
+  _DISKUSE._serialized_end=1348
+  _SHARDSTATUS._serialized_start=1351
+  _SHARDSTATUS._serialized_end=1574
+  _RETIREREQUEST._serialized_start=1576
+  _RETIREREQUEST._serialized_end=1681
+  _SPLITREQUEST._serialized_start=1683
+  _SPLITREQUEST._serialized_end=1784
+  _MOVEREQUEST._serialized_start=1786
+  _MOVEREQUEST._serialized_end=1900
+  _REVIVEREQUEST._serialized_start=1902
+  _REVIVEREQUEST._serialized_end=1952
+  _REVIVAL._serialized_start=1954
+  _REVIVAL._serialized_end=2078
+  _REVIVALLIST._serialized_start=2080
+  _REVIVALLIST._serialized_end=2136
+  _ACCEPTED._serialized_start=2138
+  _ACCEPTED._serialized_end=2148
+  _CLUSTER._serialized_start=2151
+  _CLUSTER._serialized_end=2530
 # @@protoc_insertion_point(module_scope)

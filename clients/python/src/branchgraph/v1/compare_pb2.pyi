@@ -99,17 +99,19 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ...) -> None: ...
 
 class PageRequest(_message.Message):
-    __slots__ = ["keep", "limit", "range", "to"]
+    __slots__ = ["keep", "limit", "only", "range", "to"]
     FROM_FIELD_NUMBER: _ClassVar[int]
     KEEP_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ONLY_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     keep: int
     limit: int
+    only: Selection
     range: Range
     to: Snapshot
-    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., **kwargs) -> None: ...
+    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Range(_message.Message):
     __slots__ = ["carry", "to"]
@@ -121,16 +123,20 @@ class Range(_message.Message):
     def __init__(self, to: _Optional[bytes] = ..., carry: _Optional[bytes] = ..., **kwargs) -> None: ...
 
 class Revision(_message.Message):
-    __slots__ = ["branch", "change", "stamp", "unix_millis"]
+    __slots__ = ["author", "branch", "change", "folded", "stamp", "unix_millis"]
+    AUTHOR_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     CHANGE_FIELD_NUMBER: _ClassVar[int]
+    FOLDED_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    author: str
     branch: str
     change: EntityChange
+    folded: bool
     stamp: int
     unix_millis: int
-    def __init__(self, stamp: _Optional[int] = ..., unix_millis: _Optional[int] = ..., branch: _Optional[str] = ..., change: _Optional[_Union[EntityChange, _Mapping]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., unix_millis: _Optional[int] = ..., branch: _Optional[str] = ..., change: _Optional[_Union[EntityChange, _Mapping]] = ..., author: _Optional[str] = ..., folded: bool = ...) -> None: ...
 
 class Revisions(_message.Message):
     __slots__ = ["more", "revisions"]
@@ -139,6 +145,14 @@ class Revisions(_message.Message):
     more: bool
     revisions: _containers.RepeatedCompositeFieldContainer[Revision]
     def __init__(self, revisions: _Optional[_Iterable[_Union[Revision, _Mapping]]] = ..., more: bool = ...) -> None: ...
+
+class Selection(_message.Message):
+    __slots__ = ["props", "types"]
+    PROPS_FIELD_NUMBER: _ClassVar[int]
+    TYPES_FIELD_NUMBER: _ClassVar[int]
+    props: _containers.RepeatedScalarFieldContainer[str]
+    types: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, types: _Optional[_Iterable[str]] = ..., props: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Snapshot(_message.Message):
     __slots__ = ["branch", "stamp"]

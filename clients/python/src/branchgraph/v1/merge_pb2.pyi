@@ -1,3 +1,4 @@
+from branchgraph.v1 import compare_pb2 as _compare_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
@@ -36,13 +37,14 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "piece_records", "prefer", "request_id", "source", "target"]
+    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "only", "piece_records", "prefer", "request_id", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ALLOW_UNRELATED_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     FROM_FORK_POINT_FIELD_NUMBER: _ClassVar[int]
     NEITHER: MergeRequest.Side
+    ONLY_FIELD_NUMBER: _ClassVar[int]
     PIECE_RECORDS_FIELD_NUMBER: _ClassVar[int]
     PREFER_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -53,12 +55,13 @@ class MergeRequest(_message.Message):
     allow_unrelated: bool
     dry_run: bool
     from_fork_point: bool
+    only: _compare_pb2.Selection
     piece_records: int
     prefer: MergeRequest.Side
     request_id: int
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ...) -> None: ...
 
 class MergeResult(_message.Message):
     __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "stamp"]

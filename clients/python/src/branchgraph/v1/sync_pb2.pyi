@@ -1,3 +1,4 @@
+from branchgraph.v1 import changes_pb2 as _changes_pb2
 from branchgraph.v1 import compare_pb2 as _compare_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
@@ -16,14 +17,16 @@ class AppliedChunk(_message.Message):
     def __init__(self, run: _Optional[_Union[Run, _Mapping]] = ..., records: _Optional[int] = ...) -> None: ...
 
 class ApplyRequest(_message.Message):
-    __slots__ = ["chunks", "labels", "origin"]
+    __slots__ = ["chunks", "labels", "names", "origin"]
     CHUNKS_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
+    NAMES_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     chunks: _containers.RepeatedScalarFieldContainer[bytes]
     labels: _containers.RepeatedScalarFieldContainer[str]
+    names: _containers.RepeatedScalarFieldContainer[str]
     origin: Origin
-    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ..., labels: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ..., labels: _Optional[_Iterable[str]] = ..., names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ApplyResult(_message.Message):
     __slots__ = ["chunks"]
@@ -63,7 +66,7 @@ class CutRequest(_message.Message):
     def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
 
 class Descent(_message.Message):
-    __slots__ = ["ancestors", "merges_unknown_until", "own"]
+    __slots__ = ["ancestors", "merges_unknown_until", "own", "remains_kept_after", "remains_since"]
     class Segment(_message.Message):
         __slots__ = ["after", "branch", "cluster"]
         AFTER_FIELD_NUMBER: _ClassVar[int]
@@ -76,16 +79,24 @@ class Descent(_message.Message):
     ANCESTORS_FIELD_NUMBER: _ClassVar[int]
     MERGES_UNKNOWN_UNTIL_FIELD_NUMBER: _ClassVar[int]
     OWN_FIELD_NUMBER: _ClassVar[int]
+    REMAINS_KEPT_AFTER_FIELD_NUMBER: _ClassVar[int]
+    REMAINS_SINCE_FIELD_NUMBER: _ClassVar[int]
     ancestors: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
     merges_unknown_until: int
     own: _containers.RepeatedCompositeFieldContainer[Descent.Segment]
-    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ...) -> None: ...
+    remains_kept_after: int
+    remains_since: int
+    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ...) -> None: ...
 
 class ForgetPartnerRequest(_message.Message):
-    __slots__ = ["id"]
+    __slots__ = ["id", "request_id", "ticket"]
     ID_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     id: str
-    def __init__(self, id: _Optional[str] = ...) -> None: ...
+    request_id: int
+    ticket: _changes_pb2.Ticket
+    def __init__(self, id: _Optional[str] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class GlobalSnapshot(_message.Message):
     __slots__ = ["branch", "cluster", "stamp"]
@@ -126,7 +137,7 @@ class ListPartnersRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ["branches", "stamp"]
+    __slots__ = ["branches", "complete", "globs", "since", "stamp"]
     class Base(_message.Message):
         __slots__ = ["merged_at", "source", "stamp"]
         MERGED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -137,13 +148,14 @@ class Manifest(_message.Message):
         stamp: int
         def __init__(self, source: _Optional[_Union[SourceBranch, _Mapping]] = ..., stamp: _Optional[int] = ..., merged_at: _Optional[int] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "expires_at", "mirror_of", "name", "origin", "pins", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "expires_at", "mirror_of", "name", "origin", "owner", "pins", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
         MIRROR_OF_FIELD_NUMBER: _ClassVar[int]
         NAME_FIELD_NUMBER: _ClassVar[int]
         ORIGIN_FIELD_NUMBER: _ClassVar[int]
+        OWNER_FIELD_NUMBER: _ClassVar[int]
         PINS_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
         WRITERS_FIELD_NUMBER: _ClassVar[int]
@@ -153,24 +165,33 @@ class Manifest(_message.Message):
         mirror_of: SourceBranch
         name: str
         origin: str
+        owner: str
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ...) -> None: ...
     class Pin(_message.Message):
-        __slots__ = ["holder", "key", "stamp"]
+        __slots__ = ["holder", "key", "stamp", "tagger"]
         HOLDER_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
+        TAGGER_FIELD_NUMBER: _ClassVar[int]
         holder: SourceBranch
         key: str
         stamp: int
-        def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ...) -> None: ...
+        tagger: str
+        def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ..., tagger: _Optional[str] = ...) -> None: ...
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    GLOBS_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
+    complete: bool
+    globs: _containers.RepeatedScalarFieldContainer[str]
+    since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ["name"]
@@ -216,12 +237,16 @@ class Released(_message.Message):
     def __init__(self, pins: _Optional[int] = ...) -> None: ...
 
 class RestoreRequest(_message.Message):
-    __slots__ = ["manifests", "origin"]
+    __slots__ = ["manifests", "origin", "request_id", "ticket"]
     MANIFESTS_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     manifests: _containers.RepeatedCompositeFieldContainer[Manifest]
     origin: str
-    def __init__(self, origin: _Optional[str] = ..., manifests: _Optional[_Iterable[_Union[Manifest, _Mapping]]] = ...) -> None: ...
+    request_id: int
+    ticket: _changes_pb2.Ticket
+    def __init__(self, origin: _Optional[str] = ..., manifests: _Optional[_Iterable[_Union[Manifest, _Mapping]]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class RestoreResult(_message.Message):
     __slots__ = ["branches", "lost_tags"]
@@ -232,22 +257,26 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "branch", "descent", "name", "predecessors", "stops"]
+    __slots__ = ["base", "base_stamp", "branch", "descent", "imports_kept_from", "name", "of_backup", "predecessors", "stops"]
     BASE_FIELD_NUMBER: _ClassVar[int]
     BASE_STAMP_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     DESCENT_FIELD_NUMBER: _ClassVar[int]
+    IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    OF_BACKUP_FIELD_NUMBER: _ClassVar[int]
     PREDECESSORS_FIELD_NUMBER: _ClassVar[int]
     STOPS_FIELD_NUMBER: _ClassVar[int]
     base: SourceBranch
     base_stamp: int
     branch: SourceBranch
     descent: Descent
+    imports_kept_from: int
     name: str
+    of_backup: bool
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]
@@ -307,20 +336,22 @@ class SyncPlan(_message.Message):
 class SyncProgress(_message.Message):
     __slots__ = ["incoming", "mirrors"]
     class Incoming(_message.Message):
-        __slots__ = ["chunks", "name", "records", "share", "stamp", "status"]
+        __slots__ = ["chunks", "idle_millis", "name", "records", "share", "stamp", "status"]
         CHUNKS_FIELD_NUMBER: _ClassVar[int]
+        IDLE_MILLIS_FIELD_NUMBER: _ClassVar[int]
         NAME_FIELD_NUMBER: _ClassVar[int]
         RECORDS_FIELD_NUMBER: _ClassVar[int]
         SHARE_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
         STATUS_FIELD_NUMBER: _ClassVar[int]
         chunks: int
+        idle_millis: int
         name: str
         records: int
         share: float
         stamp: int
         status: RunStatus
-        def __init__(self, name: _Optional[str] = ..., stamp: _Optional[int] = ..., chunks: _Optional[int] = ..., records: _Optional[int] = ..., share: _Optional[float] = ..., status: _Optional[_Union[RunStatus, _Mapping]] = ...) -> None: ...
+        def __init__(self, name: _Optional[str] = ..., stamp: _Optional[int] = ..., chunks: _Optional[int] = ..., records: _Optional[int] = ..., share: _Optional[float] = ..., status: _Optional[_Union[RunStatus, _Mapping]] = ..., idle_millis: _Optional[int] = ...) -> None: ...
     class Mirror(_message.Message):
         __slots__ = ["name", "published_unix_millis", "source_unix_millis", "stamp"]
         NAME_FIELD_NUMBER: _ClassVar[int]

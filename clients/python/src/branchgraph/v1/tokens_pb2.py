@@ -11,9 +11,10 @@ from google.protobuf import symbol_database as _symbol_database
 _sym_db = _symbol_database.Default()
 
 
+from branchgraph.v1 import changes_pb2 as branchgraph_dot_v1_dot_changes__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1b\x62ranchgraph/v1/tokens.proto\x12\x0e\x62ranchgraph.v1\"_\n\x12\x43reateTokenRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\'\n\x04role\x18\x02 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x12\n\nrequest_id\x18\x03 \x01(\x06\"\x8c\x01\n\tTokenInfo\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\'\n\x04role\x18\x03 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x1b\n\x13\x63reated_unix_millis\x18\x04 \x01(\x03\x12\x0f\n\x07revoked\x18\x05 \x01(\x08\x12\x0e\n\x06secret\x18\x06 \x01(\t\"\x13\n\x11ListTokensRequest\"6\n\tTokenList\x12)\n\x06tokens\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.TokenInfo\" \n\x12RevokeTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t*;\n\tTokenRole\x12\n\n\x06READER\x10\x00\x12\n\n\x06WRITER\x10\x01\x12\t\n\x05\x41\x44MIN\x10\x02\x12\x0b\n\x07PARTNER\x10\x03\x32\xf5\x01\n\x06Tokens\x12L\n\x0b\x43reateToken\x12\".branchgraph.v1.CreateTokenRequest\x1a\x19.branchgraph.v1.TokenInfo\x12O\n\nListTokens\x12!.branchgraph.v1.ListTokensRequest\x1a\x19.branchgraph.v1.TokenList\"\x03\x90\x02\x01\x12L\n\x0bRevokeToken\x12\".branchgraph.v1.RevokeTokenRequest\x1a\x19.branchgraph.v1.TokenInfoB$\n\x13org.branchgraph.apiB\x0bTokensProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1b\x62ranchgraph/v1/tokens.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/changes.proto\"\x87\x01\n\x12\x43reateTokenRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\'\n\x04role\x18\x02 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x12\n\nrequest_id\x18\x03 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"\xa5\x01\n\tTokenInfo\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\'\n\x04role\x18\x03 \x01(\x0e\x32\x19.branchgraph.v1.TokenRole\x12\x1b\n\x13\x63reated_unix_millis\x18\x04 \x01(\x03\x12\x0f\n\x07revoked\x18\x05 \x01(\x08\x12\x0e\n\x06secret\x18\x06 \x01(\t\x12\x17\n\x0fretired_unheard\x18\x07 \x03(\t\"\x13\n\x11ListTokensRequest\"6\n\tTokenList\x12)\n\x06tokens\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.TokenInfo\"\\\n\x12RevokeTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket*;\n\tTokenRole\x12\n\n\x06READER\x10\x00\x12\n\n\x06WRITER\x10\x01\x12\t\n\x05\x41\x44MIN\x10\x02\x12\x0b\n\x07PARTNER\x10\x03\x32\xf5\x01\n\x06Tokens\x12L\n\x0b\x43reateToken\x12\".branchgraph.v1.CreateTokenRequest\x1a\x19.branchgraph.v1.TokenInfo\x12O\n\nListTokens\x12!.branchgraph.v1.ListTokensRequest\x1a\x19.branchgraph.v1.TokenList\"\x03\x90\x02\x01\x12L\n\x0bRevokeToken\x12\".branchgraph.v1.RevokeTokenRequest\x1a\x19.branchgraph.v1.TokenInfoB$\n\x13org.branchgraph.apiB\x0bTokensProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.tokens_pb2', globals())
@@ -23,18 +24,18 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   DESCRIPTOR._serialized_options = b'\n\023org.branchgraph.apiB\013TokensProtoP\001'
   _TOKENS.methods_by_name['ListTokens']._options = None
   _TOKENS.methods_by_name['ListTokens']._serialized_options = b'\220\002\001'
-  _TOKENROLE._serialized_start=398
-  _TOKENROLE._serialized_end=457
-  _CREATETOKENREQUEST._serialized_start=47
-  _CREATETOKENREQUEST._serialized_end=142
-  _TOKENINFO._serialized_start=145
-  _TOKENINFO._serialized_end=285
-  _LISTTOKENSREQUEST._serialized_start=287
-  _LISTTOKENSREQUEST._serialized_end=306
-  _TOKENLIST._serialized_start=308
-  _TOKENLIST._serialized_end=362
-  _REVOKETOKENREQUEST._serialized_start=364
-  _REVOKETOKENREQUEST._serialized_end=396
-  _TOKENS._serialized_start=460
-  _TOKENS._serialized_end=705
+  _TOKENROLE._serialized_start=554
+  _TOKENROLE._serialized_end=613
+  _CREATETOKENREQUEST._serialized_start=78
+  _CREATETOKENREQUEST._serialized_end=213
+  _TOKENINFO._serialized_start=216
+  _TOKENINFO._serialized_end=381
+  _LISTTOKENSREQUEST._serialized_start=383
+  _LISTTOKENSREQUEST._serialized_end=402
+  _TOKENLIST._serialized_start=404
+  _TOKENLIST._serialized_end=458
+  _REVOKETOKENREQUEST._serialized_start=460
+  _REVOKETOKENREQUEST._serialized_end=552
+  _TOKENS._serialized_start=616
+  _TOKENS._serialized_end=861
 # @@protoc_insertion_point(module_scope)

@@ -8,14 +8,13 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "fresh_only", "generation", "own_last", "pages_props", "retries", "steady", "stretches", "strong"]
+    __slots__ = ["after", "at", "branch", "fresh_only", "generation", "own_last", "retries", "steady", "stretches", "strong"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     FRESH_ONLY_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
-    PAGES_PROPS_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
     STEADY_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
@@ -26,20 +25,17 @@ class Begin(_message.Message):
     fresh_only: bool
     generation: int
     own_last: int
-    pages_props: bool
     retries: int
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, pages_props: bool = ..., branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ...) -> None: ...
 
 class Commit(_message.Message):
-    __slots__ = ["id", "resumable"]
+    __slots__ = ["id"]
     ID_FIELD_NUMBER: _ClassVar[int]
-    RESUMABLE_FIELD_NUMBER: _ClassVar[int]
     id: CommitId
-    resumable: bool
-    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ..., resumable: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ...) -> None: ...
 
 class CommitId(_message.Message):
     __slots__ = ["client", "sent", "sequence"]
@@ -188,18 +184,22 @@ class ListLinks(_message.Message):
     def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ["cut_off", "draining", "nodes", "now", "replies"]
+    __slots__ = ["cut_off", "draining", "nodes", "now", "partners", "queued_millis", "replies"]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
+    PARTNERS_FIELD_NUMBER: _ClassVar[int]
+    QUEUED_MILLIS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     cut_off: bool
     draining: bool
     nodes: _containers.RepeatedScalarFieldContainer[str]
     now: int
+    partners: _containers.RepeatedScalarFieldContainer[str]
+    queued_millis: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "snapshot", "snapshot_age_millis", "stretches"]
@@ -266,10 +266,12 @@ class Request(_message.Message):
     def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ...) -> None: ...
 
 class Requests(_message.Message):
-    __slots__ = ["requests"]
+    __slots__ = ["patient", "requests"]
+    PATIENT_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    patient: bool
     requests: _containers.RepeatedCompositeFieldContainer[Request]
-    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., patient: bool = ...) -> None: ...
 
 class Resolve(_message.Message):
     __slots__ = ["anchor", "branch", "generation", "id"]

@@ -1,9 +1,20 @@
 package org.branchgraph.api;
 
+import java.util.regex.Pattern;
+
 /** Names that mirrors go under, which both ends of a sync must agree on. */
 public final class Origins {
-  /** Where backups are loaded. These mirrors keep every snapshot until they are restored. */
-  public static final String RESTORING = "restoring";
+  private static final Pattern RESTORING = Pattern.compile("restoring(-[0-9a-f]{16})?");
 
   private Origins() {}
+
+  /** Where the backups with this fingerprint are loaded. */
+  public static String restoring(long fingerprint) {
+    return "restoring-%016x".formatted(fingerprint);
+  }
+
+  /** Such mirrors keep every snapshot until they are restored. */
+  public static boolean isRestoring(String origin) {
+    return RESTORING.matcher(origin).matches();
+  }
 }

@@ -1,0 +1,45 @@
+package org.branchgraph.api;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** How a sync chunk begins: {@code "BGSC"}, a format number, and a CRC-32C of that and the rest. */
+public final class ChunkHead {
+  public static final int BYTES = Integer.BYTES + 1 + Integer.BYTES;
+
+  private static final int MAGIC = 0x42475343;
+
+  /** Earlier checksums leave the format number out. */
+  private static final int FIRST_FORMAT_IN_CHECKSUM = 3;
+
+  private ChunkHead() {}
+
+  public static ByteString of(byte format, ByteString body) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(BYTES).putInt(MAGIC).put(format).putInt(checksum(format, body)).flip());
+  }
+
+  public static boolean begins(ByteString bytes) {
+    return bytes.size() >= BYTES
+        && bytes.substring(0, BYTES).asReadOnlyByteBuffer().getInt() == MAGIC;
+  }
+
+  public static int format(ByteString chunk) {
+    return Byte.toUnsignedInt(chunk.byteAt(Integer.BYTES));
+  }
+
+  /** Whether the bytes begin with the head that the rest calls for. */
+  public static boolean matches(ByteString bytes) {
+    return begins(bytes) && bytes.startsWith(of((byte) format(bytes), bytes.substring(BYTES)));
+  }
+
+  private static int checksum(byte format, ByteString body) {
+    CRC32C crc = new CRC32C();
+    if (Byte.toUnsignedInt(format) >= FIRST_FORMAT_IN_CHECKSUM) {
+      crc.update(format);
+    }
+    body.asReadOnlyByteBufferList().forEach(crc::update);
+    return (int) crc.getValue();
+  }
+}

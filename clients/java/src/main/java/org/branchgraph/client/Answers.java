@@ -1,0 +1,15 @@
+package org.branchgraph.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The API's {@code Replies}: one message from a node. */
+final class Answers {
+  final List<Answer> all = new ArrayList<>();
+  List<String> nodes = List.of();
+  List<String> partners = List.of();
+  long now;
+  int queuedMillis;
+  boolean draining;
+  boolean cutOff;
+}

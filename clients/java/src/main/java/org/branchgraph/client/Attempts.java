@@ -1,0 +1,141 @@
+package org.branchgraph.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One call's way from node to node: where to try next, how long to wait, and when to give up. */
+final class Attempts {
+  /** A refusal that took this long suggests a node without a majority, not a busy one. */
+  static final long SLOW = MILLISECONDS.toNanos(500);
+
+  /** Too little time for another attempt. */
+  private static final long RESERVE = MILLISECONDS.toNanos(150);
+
+  private final Nodes nodes;
+
+  /** The one pool that connects to lanes: a second connection to a lane would halve its batches. */
+  private final Nodes lanes;
+
+  private final long deadline;
+  private List<Node> failedNodes = List.of();
+  private @Nullable FreshSearch search;
+  private long startedAt = System.nanoTime();
+  private int failures;
+  private int slowFailures;
+
+  Attempts(Nodes nodes, Nodes lanes, long deadline) {
+    this.nodes = nodes;
+    this.lanes = lanes;
+    this.deadline = deadline;
+  }
+
+  long deadline() {
+    return deadline;
+  }
+
+  /**
+   * Whether to leave a silent node. When several seem silent, a slow line is the likelier cause.
+   */
+  boolean mayMove() {
+    return slowFailures < 2 || (search != null && !search.isExhausted());
+  }
+
+  Node next(String hint) {
+    return next(hint, 0);
+  }
+
+  /** With the lane of the hinted node to use, or 0 for any. */
+  Node next(String hint, int lane) {
+    startedAt = System.nanoTime();
+    if (search != null) {
+      return search.next();
+    }
+    Node onLane = lane == 0 || !failedNodes.isEmpty() ? null : lanes.onLane(hint, lane);
+    Node node;
+    if (onLane == null) {
+      node = nodes.choose(hint, failedNodes);
+    } else {
+      // The node's other connections may be idle, and would take as long again to notice its fault.
+      node = onLane.isHealthy() ? onLane : nodes.choose(hint, List.of(nodes.named(hint)));
+    }
+    if (node.address().equals(hint)) {
+      nodes.noteUse(node);
+    }
+    return node;
+  }
+
+  /** As {@link #next}, for light work that has no best node. */
+  Node nextInUse() {
+    Node inUse = nodes.inUse();
+    if (inUse == null) {
+      return next("");
+    }
+    return failures == 0 && search == null && inUse.isHealthy() ? inUse : next(inUse.address());
+  }
+
+  /**
+   * The deadline of an attempt that could be repeated. The first two leave time for other nodes,
+   * since a broken link spoils both of its ends.
+   */
+  long attemptDeadline() {
+    if (search != null || nodes.count() <= failedNodes.size() + 1) {
+      return deadline;
+    }
+    return failures == 0 ? share(1, 4) : failures == 1 ? share(1, 2) : deadline;
+  }
+
+  /** Whether a node besides the one just chosen might have a fresh snapshot. */
+  boolean wantsFresh() {
+    return search == null ? nodes.hasChoice() : !search.isExhausted();
+  }
+
+  /** Notes that the node is cut off from the replicas with these addresses. */
+  void cutOff(Node node, List<String> unreached) {
+    node.shun();
+    if (search == null) {
+      search = new FreshSearch(nodes, node, unreached);
+    } else {
+      search.cutOff(node);
+    }
+  }
+
+  /** The moment at which this share of the remaining time is over. */
+  long share(int numerator, int denominator) {
+    long now = System.nanoTime();
+    return now + (deadline - now) / denominator * numerator;
+  }
+
+  /** Notes a failed attempt, and returns whether there is time for another. */
+  boolean failed(Node node) {
+    long now = System.nanoTime();
+    failures++;
+    Node failedNode = nodes.named(node.address());
+    failedNodes = new ArrayList<>(failedNodes);
+    failedNodes.remove(failedNode);
+    failedNodes.add(failedNode);
+    if (now - startedAt > SLOW) {
+      // One that still commits is only busy, and the others would have to pass its work on to it.
+      if (!node.hasCommittedSince(now - SLOW)) {
+        node.shun();
+        failedNode.shun();
+      }
+      slowFailures++;
+    }
+    return deadline - now > RESERVE;
+  }
+
+  /** Has the same node tried again after a pause, and returns whether there is time for that. */
+  boolean postponed() {
+    failures += 2;
+    return deadline - System.nanoTime() > RESERVE;
+  }
+
+  /** Completes when the next attempt may start. The first change of node is immediate. */
+  CompletableFuture<Boolean> pause() {
+    return failures <= 1 ? CompletableFuture.completedFuture(true) : Futures.backoff(failures);
+  }
+}

@@ -1,0 +1,307 @@
+package org.branchgraph.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.DiffPage;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Revision;
+import org.branchgraph.api.Revisions;
+import org.branchgraph.api.Selection;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.api.Tag;
+import org.branchgraph.pump.Inspector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A branch of the graph. May be shared between threads. Once the branch is deleted, calls throw
+ * {@link NotFoundException}, whatever has taken its name.
+ */
+public final class Branch {
+  private final Database database;
+  private final BranchInfo info;
+  private final Route route;
+
+  Branch(Database database, BranchInfo info, Route route) {
+    this.database = database;
+    this.info = info;
+    this.route = route;
+  }
+
+  public String name() {
+    return info.getName();
+  }
+
+  /** Stands for this branch and no other, wherever a call takes the name of an existing branch. */
+  public String ref() {
+    return info.getRef();
+  }
+
+  /** Names the branch on the wire, together with its generation. */
+  public int id() {
+    return info.getId();
+  }
+
+  /** The name of the branch that this one was forked from. */
+  public Optional<String> parent() {
+    return Optional.of(info.getParent()).filter(name -> !name.isEmpty());
+  }
+
+  /** The user who forked it, if one is known. */
+  public Optional<String> owner() {
+    return Optional.of(info.getOwner()).filter(user -> !user.isEmpty());
+  }
+
+  /** The parent's stamp that this branch began with, or 0 if it is no fork. */
+  public long forkedAt() {
+    return info.getForkedAt();
+  }
+
+  /** All that was known of the branch when this object was made. */
+  public BranchInfo info() {
+    return info;
+  }
+
+  /** Begins a transaction. Nothing is sent before its first read or its commit. */
+  public Transaction transaction(Isolation isolation) {
+    return begin(level(isolation).setSteady(true), false);
+  }
+
+  /** Begins a transaction whose snapshot holds this stamp, such as another client's commit. */
+  public Transaction transactionAfter(Isolation isolation, long stamp) {
+    return begin(level(isolation).setSteady(true).setAfter(checked(stamp)), false);
+  }
+
+  /** Begins a read-only transaction on the past. {@link #stampOf} finds stamps. */
+  public Transaction transactionAt(long stamp) {
+    return begin(Begin.newBuilder().setAt(checked(stamp)), false);
+  }
+
+  /**
+   * Runs a function in a transaction and commits. After a conflict, or the loss of the node before
+   * the commit, the function runs again, so it should have no other effects.
+   */
+  public <T extends @Nullable Object> T run(Isolation isolation, Function<Transaction, T> work) {
+    return runner(isolation).run(work);
+  }
+
+  public <T extends @Nullable Object> CompletableFuture<T> runAsync(
+      Isolation isolation, Function<Transaction, CompletableFuture<T>> work) {
+    var result = new CompletableFuture<T>();
+    runner(isolation).runAsync(work, result);
+    return result;
+  }
+
+  /** Reads an entity and its outgoing links weakly, in one request. */
+  public Optional<LinkedEntity> read(String id, boolean content) {
+    return Futures.await(() -> readAsync(id, content));
+  }
+
+  public CompletableFuture<Optional<LinkedEntity>> readAsync(String id, boolean content) {
+    var conversation =
+        new Conversation(database, route, level(Isolation.WEAK).setSteady(true), false);
+    return conversation
+        .linkedReads(request -> conversation.exchange(List.of(), request), content)
+        .once(Edits.id(id), conversation::leave);
+  }
+
+  /** Forks a branch that holds every commit acknowledged so far. */
+  public Branch fork(String name) {
+    return forkMany(List.of(name)).get(0);
+  }
+
+  public Branch fork(String name, long at) {
+    return forkMany(List.of(name), checked(at), Duration.ZERO).get(0);
+  }
+
+  /** Makes all the forks at one stamp, or none. */
+  public List<Branch> forkMany(List<String> names) {
+    return forkMany(names, 0, Duration.ZERO);
+  }
+
+  /**
+   * Makes all the forks at one stamp, or none.
+   *
+   * @param at the stamp, or 0 for now
+   * @param timeToLive after which the forks are deleted, or zero for never
+   */
+  public List<Branch> forkMany(List<String> names, long at, Duration timeToLive) {
+    var request =
+        ForkRequest.newBuilder()
+            .setParent(id())
+            .setParentGeneration(info.getGeneration())
+            .setAt(at);
+    names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
+    request.setTtlMillis(millis(timeToLive));
+    return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()
+        .map(database::branch)
+        .toList();
+  }
+
+  /** Has the branch deleted this long from now, or never if it is zero. */
+  public void setTimeToLive(Duration timeToLive) {
+    alter(AlterBranchRequest.newBuilder().setTtlMillis(millis(timeToLive)));
+  }
+
+  /** Lets only these users write the branch. An empty list lifts the protection. */
+  public void protect(List<String> writers) {
+    var users = AlterBranchRequest.Writers.newBuilder().addAllUsers(writers);
+    alter(AlterBranchRequest.newBuilder().setWriters(users));
+  }
+
+  /** Keeps the present state readable under a name, beyond retention, and returns its stamp. */
+  public long tag(String name) {
+    return database.call(BranchesGrpc.getCreateTagMethod(), tagNamed(name).build()).getStamp();
+  }
+
+  public void tag(String name, long at) {
+    database.call(BranchesGrpc.getCreateTagMethod(), tagNamed(name).setStamp(checked(at)).build());
+  }
+
+  public void deleteTag(String name) {
+    database.call(BranchesGrpc.getDeleteTagMethod(), tagNamed(name).build());
+  }
+
+  /** The stamps of this branch's tags, by name. */
+  public Map<String, Long> tags() {
+    var branch = BranchName.newBuilder().setName(ref()).build();
+    Map<String, Long> tags = new LinkedHashMap<>();
+    for (Tag tag : database.call(BranchesGrpc.getListTagsMethod(), branch).getTagsList()) {
+      tags.put(tag.getName(), tag.getStamp());
+    }
+    return tags;
+  }
+
+  /** The stamp for a tag's name, an ISO 8601 time with a zone, or a stamp in digits. */
+  public long stampOf(String when) {
+    var request = FindStampRequest.newBuilder().setBranch(ref());
+    request.setWhen(Values.text("a tag or time", when));
+    return database.call(BranchesGrpc.getFindStampMethod(), request.build()).getStamp();
+  }
+
+  public long stampOf(Instant time) {
+    return stampOf(time.toString());
+  }
+
+  /** A stamp whose snapshot holds every commit acknowledged so far. */
+  public long latestStamp() {
+    return latest().getStamp();
+  }
+
+  /** A hash of the visible state, equal for equal graphs on any cluster. */
+  public Inspector.Digest digest() {
+    return database.inspector().digests(List.of(ref()), 0).values().iterator().next();
+  }
+
+  /** Hands over what differs, with this branch as "before" and the other as "after". */
+  public void diff(Branch other, Consumer<DiffPage> pages) {
+    diff(other, Selection.getDefaultInstance(), pages);
+  }
+
+  /** As the other, for some types or props. */
+  public void diff(Branch other, Selection only, Consumer<DiffPage> pages) {
+    database.inspector().diff(latest(), other.latest(), only, pages);
+  }
+
+  /**
+   * Merges this branch's changes into another, in one commit. If there are conflicts and neither
+   * side is preferred, nothing changes: the result lists them, and its stamp is 0.
+   */
+  public MergeResult mergeInto(Branch target, MergeRequest.Side prefer) {
+    return mergeInto(target, MergeRequest.newBuilder().setPrefer(prefer).build());
+  }
+
+  /** With any of a request's options, such as {@code only} or {@code dry_run}. */
+  public MergeResult mergeInto(Branch target, MergeRequest options) {
+    var request = options.toBuilder().setSource(ref());
+    request.setRequestId(Database.newRequestId());
+    return target.takeMerge(request.build(), progress -> {});
+  }
+
+  /** Merges into this branch. The merge counts as one of the client's own commits. */
+  MergeResult takeMerge(MergeRequest request, Consumer<MergeProgress> progress) {
+    MergeResult result =
+        Database.merge(database::call, request.toBuilder().setTarget(ref()).build(), progress);
+    route.committed(result.getStamp());
+    return result;
+  }
+
+  /** The stored changes to an entity's type, props and content, newest first. */
+  public Stream<Revision> history(String id) {
+    var request = HistoryRequest.newBuilder().setBranch(ref()).setId(Edits.id(id));
+    return Page.lazily(() -> revisions(request));
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  private Snapshot latest() {
+    var request = SnapshotsRequest.newBuilder().addBranches(ref()).build();
+    return database.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshots(0).getSnapshot();
+  }
+
+  private CompletableFuture<Page<Revision>> revisions(HistoryRequest.Builder request) {
+    Revisions page = database.call(CompareGrpc.getHistoryMethod(), request.build());
+    page.getRevisionsList().forEach(revision -> request.setBefore(revision.getStamp()));
+    return CompletableFuture.completedFuture(
+        new Page<>(page.getRevisionsList(), page.getMore() ? () -> revisions(request) : null));
+  }
+
+  private Transaction begin(Begin.Builder begin, boolean rerunnable) {
+    return new Transaction(new Conversation(database, route, begin, rerunnable));
+  }
+
+  private Runner runner(Isolation isolation) {
+    return new Runner(
+        retries -> begin(level(isolation).setRetries(retries), true),
+        database.config().timeout().toNanos());
+  }
+
+  private void alter(AlterBranchRequest.Builder change) {
+    database.call(BranchesGrpc.getAlterBranchMethod(), change.setName(ref()).build());
+  }
+
+  private Tag.Builder tagNamed(String name) {
+    return Tag.newBuilder().setBranch(ref()).setName(Values.text("a tag's name", name));
+  }
+
+  private static Begin.Builder level(Isolation isolation) {
+    return Begin.newBuilder().setStrong(isolation == Isolation.STRONG);
+  }
+
+  /** On the wire 0 means "now", which a caller who gives a stamp does not. */
+  private static long checked(long stamp) {
+    if (stamp <= 0) {
+      throw new InvalidArgumentException(stamp + " is no stamp; use one that a commit returned");
+    }
+    return stamp;
+  }
+
+  private static long millis(Duration timeToLive) {
+    if (timeToLive.isNegative()) {
+      throw new InvalidArgumentException("the time to live is negative; give zero for never");
+    }
+    return timeToLive.plusNanos(999_999).toMillis();
+  }
+}

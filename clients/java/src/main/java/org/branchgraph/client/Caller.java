@@ -1,0 +1,44 @@
+package org.branchgraph.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * A thread that makes calls. One that blocks for each answer and then soon calls again gets less
+ * done if nodes take time to gather batches, so its requests tell them not to.
+ */
+final class Caller {
+  /** After a longer pause, a few milliseconds in a node make little difference. */
+  private static final long PAUSE_MAX = MILLISECONDS.toNanos(20);
+
+  /** Fewer calls in a row are one short job, not a loop. */
+  private static final int LOOP_CALLS_MIN = 8;
+
+  private static final ThreadLocal<Caller> CURRENT = ThreadLocal.withInitial(Caller::new);
+
+  private final Thread thread = Thread.currentThread();
+  private volatile long releasedAt = System.nanoTime() - PAUSE_MAX;
+  private int callsInLoop;
+
+  static Caller current() {
+    return CURRENT.get();
+  }
+
+  /** Counts a call of this thread, and says whether a slower answer would hold up its next. */
+  boolean isHurried(long now, boolean beginsTransaction) {
+    if (Futures.isInCallback()) {
+      // An answer has led to a new transaction, which is a loop without a thread.
+      return beginsTransaction;
+    }
+    callsInLoop = now - releasedAt < PAUSE_MAX ? Math.min(callsInLoop + 1, LOOP_CALLS_MIN) : 0;
+    return callsInLoop == LOOP_CALLS_MIN;
+  }
+
+  /** Notes an answer, and returns whether the thread is blocked, most likely on that. */
+  boolean release(long now) {
+    boolean blocked = thread.getState() == Thread.State.WAITING;
+    if (blocked) {
+      releasedAt = now;
+    }
+    return blocked;
+  }
+}

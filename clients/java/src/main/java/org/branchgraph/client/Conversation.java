@@ -1,0 +1,350 @@
+package org.branchgraph.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.branchgraph.api.Anchors;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.Commit;
+import org.branchgraph.api.Committed;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Resolve;
+import org.branchgraph.api.Rollback;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction's requests, one at a time.
+ *
+ * <p>Until its first reply has reached the user, a transaction is only a list of edits and can
+ * start afresh on any node. After that it is tied to its node, which holds its snapshot.
+ */
+final class Conversation {
+  private static final int PIECE_BYTES = 2 << 20;
+  private static final int FEW_EDITS = 100;
+
+  /** More tries would only add to the load of a cluster that refuses because it is overloaded. */
+  private static final int REFUSALS_MAX = 3;
+
+  private final Database database;
+  private final Route route;
+  private final Begin.Builder begin;
+
+  /** Whether the caller will run the whole transaction again if its node is lost. */
+  private final boolean rerunnable;
+
+  private @Nullable Session session;
+  private @Nullable String anchor;
+  private @Nullable BranchgraphException failure;
+  private long id;
+  private boolean observed;
+  private volatile long snapshot;
+  private volatile long snapshotAgeMillis;
+
+  Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
+    this.database = database;
+    this.route = route;
+    this.begin = begin.setBranch(route.branch.id()).setGeneration(route.branch.generation());
+
+    this.rerunnable = rerunnable;
+  }
+
+  /** The stamp that it reads at, or 0 before the first reply. */
+  long snapshot() {
+    return snapshot;
+  }
+
+  long snapshotAgeMillis() {
+    return snapshotAgeMillis;
+  }
+
+  /** Reads of its branch, by way of a function that calls {@link #exchange}. */
+  LinkedReads linkedReads(
+      Function<Request.Builder, CompletableFuture<Answer>> ask, boolean content) {
+    return new LinkedReads(ask, database.links(), route.branch, content);
+  }
+
+  /** Sends edits and then an operation. The previous exchange must be over. */
+  CompletableFuture<Answer> exchange(List<Edit> edits, Request.Builder operation) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (anchor == null && !edits.isEmpty()) {
+      anchor = Anchors.of(edits.get(0));
+    }
+    var exchange = new Exchange(edits, operation);
+    exchange.proceed();
+    return exchange.result;
+  }
+
+  CompletableFuture<Long> commit(List<Edit> edits) {
+    if (failure == null && observed && anchor == null && edits.isEmpty() && !begin.getStrong()) {
+      leave(); // A weak reader has nothing to validate.
+      return CompletableFuture.completedFuture(snapshot);
+    }
+    var operation = Request.newBuilder().setCommit(Commit.getDefaultInstance());
+    return exchange(edits, operation)
+        .thenCompose(
+            answer ->
+                isUnfinished(answer)
+                    ? commit(List.of())
+                    : CompletableFuture.completedFuture(answer.stamp()));
+  }
+
+  /** The node is still at work on a large delete. */
+  private static boolean isUnfinished(Answer answer) {
+    return answer.committed != null && answer.committed.getUnfinished();
+  }
+
+  /** Notes that the node has ended the transaction. */
+  void ended() {
+    session = null;
+  }
+
+  /** Tells the node to drop the transaction, without waiting. */
+  void leave() {
+    Session left = session;
+    session = null;
+    if (left != null && !left.isClosed()) {
+      left.send(new Farewell(id));
+    }
+  }
+
+  private static final class Farewell extends Call {
+    Farewell(long id) {
+      super(
+          Request.newBuilder().setTransaction(id).setRollback(Rollback.getDefaultInstance()),
+          System.nanoTime(),
+          false);
+    }
+
+    @Override
+    void answered(Answer answer) {}
+
+    @Override
+    void failed(BranchgraphException error) {}
+  }
+
+  /** One operation with the edits before it, which go ahead in pieces if they are large. */
+  private final class Exchange {
+    final CompletableFuture<Answer> result = new CompletableFuture<>();
+    private final Attempts attempts = database.newAttempts();
+    private final List<Edit> edits;
+    private final Request.Builder operation;
+    private int editsSent;
+    private int refusals;
+
+    Exchange(List<Edit> edits, Request.Builder operation) {
+      this.edits = edits;
+      this.operation = operation;
+    }
+
+    void proceed() {
+      try {
+        sendPiece();
+      } catch (BranchgraphException e) {
+        fail(e);
+      }
+    }
+
+    private void sendPiece() {
+      Session target = session;
+      boolean first = target == null;
+      if (route.deleted) {
+        leave();
+        throw new NotFoundException("the branch has been deleted");
+      } else if (target == null) {
+        // Many large transactions on one branch are better spread over the lanes.
+        boolean small = edits.size() <= FEW_EDITS;
+        String hint = route.nodeFor(firstEntity());
+        target =
+            hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()
+                ? attempts.nextInUse().session()
+                : attempts.next(hint, small ? route.lane() : 0).session();
+        if (target.isBacklogged()) {
+          // Another node would have to ask this one, so it is no way round.
+          throw new UnavailableException(
+              "the cluster is overloaded; keep fewer transactions under way, and try again");
+        }
+        session = target;
+        id = database.nextSequence();
+        editsSent = 0;
+      }
+      int from = editsSent;
+      for (int bytes = 0; editsSent < edits.size() && bytes < PIECE_BYTES; editsSent++) {
+        bytes += edits.get(editsSent).getSerializedSize();
+      }
+      boolean last = editsSent == edits.size();
+      var request = last ? operation.clearBegin().clearEdits() : Request.newBuilder();
+      request.setTransaction(id);
+      for (int i = from; i < editsSent; i++) {
+        request.addEdits(edits.get(i));
+      }
+      boolean whole = first && last && edits.size() < 1000;
+      if (first) {
+        begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
+        request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
+      }
+      if (request.hasCommit()) {
+        database.nameCommit(request.getCommitBuilder().getIdBuilder());
+      }
+      target.send(new Piece(target.node(), request, deadline(request, whole), last));
+    }
+
+    private String firstEntity() {
+      if (anchor != null) {
+        return anchor;
+      }
+      return switch (operation.getOperationCase()) {
+        case GET -> {
+          List<String> ids = operation.getGet().getIdsList();
+          yield ids.isEmpty() ? "" : begin.getStrong() ? route.busiest(ids) : ids.get(0);
+        }
+        case LINKS -> operation.getLinks().getId();
+        case TRAVERSE -> operation.getTraverse().getStart();
+        default -> "";
+      };
+    }
+
+    /** A commit keeps time back for resolving, and a small first try for another node. */
+    private long deadline(Request.Builder request, boolean smallAndWhole) {
+      long deadline = smallAndWhole ? attempts.attemptDeadline() : attempts.deadline();
+      return writes(request) && deadline == attempts.deadline() ? attempts.share(3, 4) : deadline;
+    }
+
+    private boolean writes(Request.Builder request) {
+      return request.hasCommit() && anchor != null;
+    }
+
+    private void succeed(Answer answer) {
+      observed = true;
+      if (answer.committed != null && !isUnfinished(answer)) {
+        ended();
+        if (anchor != null) {
+          route.committed(answer.stamp());
+        }
+      }
+      if (answer.propsCursor.isEmpty() || !operation.getGet().getPropsCursor().isEmpty()) {
+        result.complete(answer);
+      } else {
+        new PropPages(Conversation.this, operation, answer, result).fetch(answer.propsCursor);
+      }
+    }
+
+    private void fail(BranchgraphException error) {
+      failure = error;
+      result.completeExceptionally(error);
+    }
+
+    /** Nothing was committed. */
+    private void retryOrFail(BranchgraphException error, boolean timeIsLeft) {
+      boolean worthwhile =
+          error instanceof NodeLostException
+              || (error instanceof UnavailableException && ++refusals < REFUSALS_MAX);
+      if (worthwhile && timeIsLeft && !observed) {
+        attempts.pause().thenRun(this::proceed);
+      } else {
+        fail(error);
+      }
+    }
+
+    private void resolve(Node node, Resolve question, BranchgraphException cause) {
+      attempts.failed(node);
+      new PendingCommit(database, route, question)
+          .resolve(attempts)
+          .whenComplete(
+              (stamp, error) -> {
+                if (error != null) {
+                  fail((BranchgraphException) error);
+                } else if (stamp != 0) {
+                  var answer = new Answer();
+                  answer.committed = Committed.newBuilder().setStamp(stamp).build();
+                  succeed(answer);
+                } else if (cause.code() == ErrorCode.INTERNAL) {
+                  fail(cause);
+                } else {
+                  var lost =
+                      NodeLostException.uncommitted(
+                          cause instanceof NodeLostException
+                              ? cause
+                              : NodeLostException.slow(node.address()));
+                  retryOrFail(lost, attempts.failed(node));
+                }
+              });
+    }
+
+    private final class Piece extends Call {
+      private final Node node;
+      private final boolean last;
+
+      Piece(Node node, Request.Builder request, long deadline, boolean last) {
+        super(
+            request, deadline, attempts.mayMove() && (!observed || rerunnable || writes(request)));
+        this.node = node;
+        this.last = last;
+      }
+
+      @Override
+      void answered(Answer answer) {
+        route.learn(answer, node.address());
+        if (answer.problem != null) {
+          ended();
+          BranchgraphException error = BranchgraphException.of(answer.problem);
+          ErrorCode code = error.code();
+          if (answer.problem.getCutOff()) {
+            attempts.cutOff(node, answer.problem.getUnreachedList());
+            retryOrFail(new NodeLostException(node.address(), "it is cut off"), true);
+          } else if (answer.problem.getOverloaded() && !node.retries().tryRetry()) {
+            fail(error);
+          } else if (answer.problem.getOverloaded()
+              && node.address().equals(route.nodeFor(firstEntity()))) {
+            // Any other node would have to ask this one, or read from its store, and so deepen the
+            // overload.
+            retryOrFail(error, attempts.postponed());
+          } else {
+            settle(error, code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL);
+          }
+          return;
+        }
+        node.retries().served();
+        if (writes(request)) {
+          node.committed();
+        }
+        if (last) {
+          snapshot = answer.snapshot != 0 ? answer.snapshot : snapshot;
+          snapshotAgeMillis = Math.max(snapshotAgeMillis, answer.snapshotAgeMillis);
+          succeed(answer);
+        } else {
+          proceed();
+        }
+      }
+
+      @Override
+      void failed(BranchgraphException error) {
+        boolean nodeHoldsNothing = sent ? request.hasCommit() : request.hasBegin();
+        if (nodeHoldsNothing) {
+          ended();
+        } else {
+          leave();
+        }
+        settle(error, sent);
+      }
+
+      private void settle(BranchgraphException error, boolean mayHaveRun) {
+        String owner = anchor;
+        if (mayHaveRun && request.hasCommit() && owner != null) {
+          var question = Resolve.newBuilder().setAnchor(owner);
+          question.setBranch(route.branch.id()).setGeneration(route.branch.generation());
+          resolve(node, question.setId(request.getCommit().getId()).build(), error);
+        } else if (error instanceof OutcomeUnknownException) {
+          // Whatever the node was unsure of, none of the user's edits were at stake.
+          retryOrFail(new UnavailableException(String.valueOf(error.getMessage())), false);
+
+        } else {
+          retryOrFail(error, error instanceof UnavailableException && attempts.failed(node));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,291 @@
+package org.branchgraph.client;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchList;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ChangeFields;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.TablePage;
+import org.branchgraph.api.TableRequest;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Merger;
+import org.branchgraph.pump.Remote;
+import org.branchgraph.pump.Workers;
+
+/**
+ * A client of one cluster. It connects when first used, and may be shared between threads.
+ *
+ * <pre>{@code
+ * try (Database db = Database.connect(Path.of("client.json"));
+ *     Transaction tx = db.branch("main").transaction(Isolation.STRONG)) {
+ *   tx.create("reach/1", "Reach", Map.of("flow", 3.5));
+ *   tx.link("root", "contains", "reach/1");
+ *   long stamp = tx.commit();
+ * }
+ * }</pre>
+ */
+public final class Database implements AutoCloseable {
+  private static final int INSPECTOR_THREADS = 8;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Config config;
+  private final long timeoutNanos;
+  private final List<Loop> loops = new CopyOnWriteArrayList<>();
+  private int connections;
+  private final List<Nodes> pools;
+  private final Map<BranchKey, Route> routes = new ConcurrentHashMap<>();
+  private final LinkCache links = new LinkCache();
+  private final long clientId = RANDOM.nextLong();
+  private final AtomicLong sequence = new AtomicLong();
+
+  private Database(Config config) {
+    this.config = config;
+    this.timeoutNanos = config.timeout().toNanos();
+
+    this.pools =
+        Stream.generate(() -> new Nodes(config, this::nextLoop)).limit(config.streams()).toList();
+  }
+
+  /** Each further thread makes all of them wake more often for less work. */
+  private synchronized Loop nextLoop() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    int index = connections++ % Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
+    if (index == loops.size()) {
+      loops.add(new Loop(new DefaultThreadFactory(Nodes.THREADS, true), cores));
+    }
+    return loops.get(index);
+  }
+
+  /** Connects with the {@code client.json} that {@code $BRANCHGRAPH_CONFIG} names. */
+  public static Database connect() {
+    String file = System.getenv("BRANCHGRAPH_CONFIG");
+    if (file == null || file.isEmpty()) {
+      throw new InvalidArgumentException("set BRANCHGRAPH_CONFIG, or pass a client.json");
+    }
+    return connect(Path.of(file));
+  }
+
+  public static Database connect(Path clientJson) {
+    return connect(Config.load(clientJson));
+  }
+
+  public static Database connect(Config config) {
+    return new Database(config);
+  }
+
+  public Config config() {
+    return config;
+  }
+
+  /** Looks a branch up. Keep the result: each look-up is a call. */
+  public Branch branch(String name) {
+    return branch(call(BranchesGrpc.getGetBranchMethod(), named(name)));
+  }
+
+  /** The branch that a reply describes, without a call. */
+  public Branch branch(BranchInfo info) {
+    var key = new BranchKey(info.getId(), info.getGeneration());
+    Route route = routes.computeIfAbsent(key, same -> new Route(key, info.getBestNode()));
+    route.deleted = false;
+    pools.forEach(pool -> pool.introduce(info.getBestNode(), info.getPartnersList()));
+    return new Branch(this, info, route);
+  }
+
+  public List<Branch> branches() {
+    List<Branch> branches = new ArrayList<>();
+    String cursor = "";
+    do {
+      var request = ListBranchesRequest.newBuilder().setCursor(cursor).build();
+      BranchList page = call(BranchesGrpc.getListBranchesMethod(), request);
+      page.getBranchesList().forEach(info -> branches.add(branch(info)));
+      cursor = page.getCursor();
+    } while (!cursor.isEmpty());
+    return branches;
+  }
+
+  /** Deletes a branch and frees its name. Its forks are unharmed. */
+  public void deleteBranch(String name) {
+    BranchInfo gone = call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+    Route route = routes.get(new BranchKey(gone.getId(), gone.getGeneration()));
+    if (route != null) {
+      route.deleted = true;
+    }
+  }
+
+  /** Brings back the most recently deleted branch of this name, within retention. */
+  public Branch undeleteBranch(String name) {
+    return branch(call(BranchesGrpc.getUndeleteBranchMethod(), named(name)));
+  }
+
+  /** For an admin: has a deleted branch erased now, to free its space. Nothing brings it back. */
+  public void purgeBranch(String name) {
+    call(BranchesGrpc.getPurgeBranchMethod(), named(name));
+  }
+
+  /**
+   * Reads the same entities in many branches. The rows of one branch come from one snapshot.
+   *
+   * @param branches names, globs or {@linkplain Branch#ref refs}
+   * @param props the props to read, or none for all
+   */
+  public List<Row> table(List<String> branches, List<String> ids, List<String> props) {
+    var request = TableRequest.newBuilder().addAllBranches(branches).addAllProps(props);
+    ids.forEach(id -> request.addIds(Edits.id(id)));
+    List<Row> rows = new ArrayList<>();
+    do {
+      TablePage page = call(CompareGrpc.getTableMethod(), request.build());
+      page.getRowsList().forEach(row -> rows.add(Row.of(row)));
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty());
+    return rows;
+  }
+
+  /** Digests, compares and checks branches, at any stamps, several pages at a time. */
+  public Inspector inspector() {
+    return new Inspector(this::call, Workers.threads(INSPECTOR_THREADS));
+  }
+
+  /**
+   * Makes any unary call of the API. While the timeout lasts, it is sent again to another node if
+   * one is lost or unavailable. A change to the catalog is given an id and a ticket, so it acts
+   * once.
+   *
+   * @throws OutcomeUnknownException if a call that the API does not declare idempotent was sent and
+   *     not answered, and so may have taken effect
+   */
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request, config.timeout());
+  }
+
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    Futures.requireMayBlock();
+    var attempts = newAttempts(timeout.toNanos());
+    if (!method.isIdempotent() && request instanceof Message fields && ChangeFields.areIn(fields)) {
+      return CatalogChange.make(this, method, request, attempts);
+    }
+    var unanswered = new AtomicBoolean();
+    try {
+      return send(method, request, attempts, unanswered);
+    } catch (BranchgraphException e) {
+      // Whatever a later try is told, the unanswered one may have been told otherwise.
+      throw unanswered.get()
+          ? new OutcomeUnknownException(
+              "the change may have been made; look first. Cause: " + e.getMessage(), null)
+          : e;
+    }
+  }
+
+  /**
+   * Learns the fate of a change to the catalog that another process began.
+   *
+   * @param change as the message of its {@link OutcomeUnknownException} names it
+   * @return as {@link OutcomeUnknownException#resolve}
+   */
+  public OptionalLong resolve(String change) {
+    return OutcomeUnknownException.outcome(CatalogChange.named(this, change).resolve());
+  }
+
+  /** Sets {@code unanswered} if a copy that is not idempotent may still act, or may have. */
+  <Q, R> R send(
+      MethodDescriptor<Q, R> method, Q request, Attempts attempts, AtomicBoolean unanswered) {
+    while (true) {
+      Node node = null;
+      boolean changeSent = false;
+      try {
+        node = attempts.next("");
+        if (!method.isIdempotent()) {
+          node.awaitGreeting(attempts.deadline(), attempts.mayMove());
+          changeSent = true;
+        }
+        return node.call(method, request, attempts.deadline(), attempts.mayMove());
+      } catch (BranchgraphException e) {
+        if (changeSent && (e instanceof NodeLostException || pools.get(0).isClosed())) {
+          unanswered.set(true);
+        }
+        boolean repeats =
+            node != null && e instanceof UnavailableException && attempts.failed(node);
+        if (!repeats || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+      attempts.pause().join();
+    }
+  }
+
+  /** As {@link Branch#mergeInto}, with all options. The request must have a random id. */
+  public MergeResult merge(MergeRequest request, Consumer<MergeProgress> progress) {
+    return branch(request.getTarget()).takeMerge(request, progress);
+  }
+
+  static MergeResult merge(Remote remote, MergeRequest request, Consumer<MergeProgress> progress) {
+    var underWay = new AtomicBoolean();
+    try {
+      return Merger.merge(remote, request, progress.andThen(unused -> underWay.set(true)));
+    } catch (UnavailableException e) {
+      throw underWay.get()
+          ? new OutcomeUnknownException(
+              "the merge may still finish; run it again. Cause: " + e.getMessage(), null)
+          : e;
+    }
+  }
+
+  /** Ends all open transactions. A commit still under way gets an unknown outcome. */
+  @Override
+  public void close() {
+    pools.forEach(Nodes::close);
+    loops.forEach(Loop::close);
+  }
+
+  Attempts newAttempts() {
+    return newAttempts(timeoutNanos);
+  }
+
+  private Attempts newAttempts(long nanos) {
+    Nodes pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
+    return new Attempts(pool, pools.get(0), System.nanoTime() + nanos);
+  }
+
+  LinkCache links() {
+    return links;
+  }
+
+  long nextSequence() {
+    return sequence.incrementAndGet();
+  }
+
+  void nameCommit(CommitId.Builder id) {
+    id.setClient(clientId).setSequence(nextSequence());
+  }
+
+  private static BranchName named(String name) {
+    return BranchName.newBuilder().setName(Values.text("a branch's name", name)).build();
+  }
+
+  /** Lets a node recognize a request that is sent again. */
+  static long newRequestId() {
+    return RANDOM.nextLong();
+  }
+}

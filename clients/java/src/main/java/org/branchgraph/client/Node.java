@@ -1,0 +1,302 @@
+package org.branchgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
+import static org.branchgraph.api.CallHeaders.LANE;
+
+import com.google.common.base.Suppliers;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The connection to one node, and what the client knows of the node's health. */
+final class Node {
+  private static final int MESSAGE_BYTES_MAX = 128 << 20;
+  private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
+  private static final long WATCH_GAP = MILLISECONDS.toNanos(100);
+  private static final long SHUN_TIME = SECONDS.toNanos(5);
+
+  private final Nodes nodes;
+  private final String address;
+  private final int lane;
+  private final Config config;
+
+  /** Taken at the first connection: most clients never use most nodes. */
+  private final Supplier<Loop> loop;
+
+  private final AtomicInteger watchers = new AtomicInteger();
+
+  private final RetryBudget retries = new RetryBudget();
+  private volatile List<String> partners = List.of();
+  private volatile @Nullable Session session;
+  private volatile boolean failedBefore;
+  private volatile long openedAt;
+  private volatile long shunnedUntil = System.nanoTime();
+  private volatile long committedAt = System.nanoTime() - SHUN_TIME;
+  private @Nullable ManagedChannel channel;
+
+  Node(Nodes nodes, String address, int lane, Config config, Supplier<Loop> loops) {
+    this.lane = lane;
+    this.nodes = nodes;
+    this.address = address;
+    this.config = config;
+    this.loop = Suppliers.memoize(loops::get);
+  }
+
+  String address() {
+    return address;
+  }
+
+  RetryBudget retries() {
+    return retries;
+  }
+
+  /** The nodes that hold the same shards, and take over if this one fails. */
+  List<String> partners() {
+    return partners;
+  }
+
+  void heardOfPartners(List<String> addresses) {
+    nodes.named(address).partners = addresses;
+  }
+
+  /** The open session, or a new one. */
+  Session session() {
+    Session current = session;
+    return current == null || current.isClosed() ? open() : current;
+  }
+
+  private synchronized Session open() {
+    Session current = session;
+    if (current != null && !current.isClosed()) {
+      return current;
+    }
+    if (current != null) {
+      failedBefore = true;
+      channel().resetConnectBackoff();
+    }
+    openedAt = System.nanoTime();
+    Session opened = new Session(this, loop.get());
+    session = opened;
+    return opened;
+  }
+
+  /**
+   * Whether new work should come here. A node that failed is probed in the background, and is
+   * healthy again once it has answered.
+   */
+  boolean isHealthy() {
+    Session current = session;
+    if (current == null) {
+      return true;
+    }
+    long now = System.nanoTime();
+    if (current.isClosed()) {
+      if (now - openedAt > PROBE_GAP) {
+        open();
+      }
+      return false;
+    }
+    return (current.isGreeted() || !failedBefore)
+        && !current.isLate()
+        && !current.isSilent()
+        && !current.isDraining()
+        && now - shunnedUntil >= 0;
+  }
+
+  /** Unary calls that overlap are the pages of a long job, each of which is much work. */
+  boolean isBusy() {
+    Session current = session;
+    return watchers.get() > 1 || (current != null && current.isBusy());
+  }
+
+  /** This node has named another as being in service. */
+  void heardOf(String other) {
+    if (!config.pinned()) {
+      nodes.named(other);
+    }
+  }
+
+  /** Whether it answers at all, healthy or not. */
+  boolean isResponsive() {
+    Session current = session;
+    return current != null && current.isGreeted() && !current.isClosed() && !current.isSilent();
+  }
+
+  /** Whether it is connected, is not known to be cut off or stopping, and only answers late. */
+  boolean isMerelyLate() {
+    return isResponsive() && !isDraining() && System.nanoTime() - shunnedUntil >= 0;
+  }
+
+  boolean isDraining() {
+    Session current = session;
+    return current != null && current.isDraining();
+  }
+
+  /** Whether its connection has failed or fallen silent. One that is still being made has not. */
+  boolean isOutOfReach() {
+    Session current = session;
+    return current != null && (current.isClosed() || current.isSilent());
+  }
+
+  /** Prefers other nodes for a while: this one answers, but may be cut off from the majority. */
+  void shun() {
+    shunnedUntil = System.nanoTime() + SHUN_TIME;
+  }
+
+  /** Notes that it has acknowledged a write, and so reaches a majority. */
+  void committed() {
+    committedAt = System.nanoTime();
+  }
+
+  boolean hasCommittedSince(long nanos) {
+    return committedAt - nanos > 0;
+  }
+
+  boolean hasAlternative() {
+    return nodes.hasAlternativeTo(this);
+  }
+
+  boolean isWatched() {
+    return watchers.get() > 0;
+  }
+
+  /** Throws unless the node answers. gRPC does not say whether a call that failed was ever sent. */
+  void awaitGreeting(long deadline, boolean movable) {
+    Session watch = session();
+    await(watch.greeting(), watch, deadline, movable);
+  }
+
+  /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline, boolean movable) {
+    Session watch = session();
+    var authorized =
+        ClientInterceptors.intercept(
+            channel(), MetadataUtils.newAttachHeadersInterceptor(headers()));
+    var options = CallOptions.DEFAULT.withDeadlineAfter(deadline - System.nanoTime(), NANOSECONDS);
+    Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
+    try {
+      return await(reply, watch, deadline, movable);
+    } finally {
+      reply.cancel(false);
+    }
+  }
+
+  private <R> R await(Future<R> reply, Session watch, long deadline, boolean movable) {
+    watchers.incrementAndGet();
+    try {
+      return awaitWatching(reply, watch, deadline, movable);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof BranchgraphException ended
+          ? ended
+          : BranchgraphException.of(
+              address, Status.fromThrowable(e), Status.trailersFromThrowable(e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new NodeLostException(address, "the thread was interrupted");
+    } finally {
+      watchers.decrementAndGet();
+    }
+  }
+
+  private <R> R awaitWatching(Future<R> reply, Session watch, long deadline, boolean movable)
+      throws ExecutionException, InterruptedException {
+    long began = System.nanoTime();
+    while (true) {
+      try {
+        return reply.get(Math.min(WATCH_GAP, deadline - System.nanoTime()), NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (deadline - System.nanoTime() <= 0) {
+          throw watch.timedOut();
+        }
+        if (movable && watch.isSilent() && hasAlternative()) {
+          throw new NodeLostException(address, "it fell silent");
+        }
+        boolean slow = System.nanoTime() - began > Attempts.SLOW;
+        if (movable && slow && watch.isCutOff() && hasAlternative()) {
+          throw new NodeLostException(address, "it is cut off from the other nodes");
+        }
+      }
+    }
+  }
+
+  <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method) {
+    return channel().newCall(method, CallOptions.DEFAULT);
+  }
+
+  Metadata headers() {
+    var headers = new Metadata();
+    headers.put(AUTHORIZATION, "Bearer " + config.token());
+    if (lane != 0) {
+      headers.put(LANE, Integer.toString(lane));
+    }
+    return headers;
+  }
+
+  /** Leaves a connection that may be half dead. */
+  void reconnect() {
+    channel().enterIdle();
+  }
+
+  synchronized void close() {
+    if (session != null) {
+      session.close(Nodes.closedError());
+    }
+    if (channel != null) {
+      channel.shutdownNow();
+    }
+  }
+
+  private synchronized ManagedChannel channel() {
+    if (channel == null) {
+      channel =
+          NettyChannelBuilder.forTarget("dns:///" + address, credentials())
+              .eventLoopGroup(loop.get().thread())
+              .channelType(NioSocketChannel.class)
+              .directExecutor()
+              .disableRetry()
+              .disableServiceConfigLookUp()
+              .proxyDetector(target -> null)
+              .flowControlWindow(8 << 20)
+              .maxInboundMessageSize(MESSAGE_BYTES_MAX)
+              .maxInboundMetadataSize(1 << 20)
+              .build();
+    }
+    return channel;
+  }
+
+  private ChannelCredentials credentials() {
+    if (config.ca().isEmpty()) {
+      return InsecureChannelCredentials.create();
+    }
+    try {
+      var pem = new ByteArrayInputStream(config.ca().getBytes(UTF_8));
+      return TlsChannelCredentials.newBuilder().trustManager(pem).build();
+    } catch (IOException e) {
+      throw new InvalidArgumentException("\"ca\" is not a certificate in PEM: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package org.branchgraph.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that the client may use, and the choice among them. */
+final class Nodes {
+  static final String THREADS = "branchgraph-client";
+
+  private static final int OTHER_CANDIDATES = 8;
+  private static final int STAND_INS = 5;
+
+  private record OnLane(String address, int lane) {}
+
+  private final Config config;
+  private final Supplier<Loop> loops;
+  private final int first;
+  private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
+  private final Map<OnLane, Node> onLanes = new ConcurrentHashMap<>();
+  private final List<Node> all = new CopyOnWriteArrayList<>();
+
+  /** Serves whatever has no better place, so that a small client needs one connection. */
+  private volatile Node home;
+
+  /** The node that the last transaction with a better place went to. */
+  private volatile @Nullable Node inUse;
+
+  private volatile boolean closed;
+
+  Nodes(Config config, Supplier<Loop> loops) {
+    this.config = config;
+    this.loops = loops;
+    config.nodes().forEach(this::named);
+    first = ThreadLocalRandom.current().nextInt(all.size());
+    home = all.get(first);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  static BranchgraphException closedError() {
+    return new InvalidArgumentException("the database was closed; connect again");
+  }
+
+  /**
+   * Chooses a node.
+   *
+   * @param hint the address that the cluster recommends, or empty
+   * @param avoid the nodes that have failed this caller
+   */
+  Node choose(String hint, List<Node> avoid) {
+    if (closed) {
+      throw closedError();
+    }
+    Predicate<Node> fit = node -> !avoid.contains(node) && node.isHealthy();
+    Node hinted = hint.isEmpty() ? null : usable(hint);
+    if (hinted != null && fit.test(hinted)) {
+      return hinted;
+    }
+    Node near = hinted == null ? null : amongPartners(hinted, avoid);
+    if (near != null) {
+      return near;
+    }
+    Node usual = home;
+    if (fit.test(usual)) {
+      // A busy client spreads its work on a branch that no one node leads.
+      boolean spreads = hint.isEmpty() && avoid.isEmpty() && usual.isBusy();
+      Node any = spreads ? all.get(ThreadLocalRandom.current().nextInt(all.size())) : usual;
+      return fit.test(any) ? any : usual;
+    }
+    Node other = standIn(fit);
+    if (other != null) {
+      home = other;
+      return other;
+    }
+    other = standIn(node -> !avoid.contains(node) && node.isResponsive());
+    if (other == null && avoid.size() > 1) {
+      return choose(hint, List.of(avoid.get(avoid.size() - 1)));
+    } else if (other == null) {
+      other = standIn(Node::isResponsive);
+    }
+    return other != null ? other : all.get(ThreadLocalRandom.current().nextInt(all.size()));
+  }
+
+  /**
+   * A healthy partner, or else one of them or the node itself that is merely late. Any other node
+   * would have to fetch all that these hold, so their overload would only spread to it.
+   */
+  private @Nullable Node amongPartners(Node node, List<Node> avoid) {
+    List<Node> left =
+        Stream.concat(Stream.of(node), node.partners().stream().map(this::usable))
+            .filter(each -> each != null && !avoid.contains(each))
+            .toList();
+    return node.partners().isEmpty()
+        ? null
+        : left.stream()
+            .filter(Node::isHealthy)
+            .findFirst()
+            .or(() -> left.stream().filter(Node::isMerelyLate).findFirst())
+            .orElse(null);
+  }
+
+  /** What the catalog says of a branch's nodes, until the first of them has spoken for itself. */
+  void introduce(String address, List<String> partners) {
+    Node node = address.isEmpty() ? null : usable(address);
+    if (node != null && node.partners().isEmpty()) {
+      node.heardOfPartners(partners);
+    }
+  }
+
+  private @Nullable Node usable(String address) {
+    return config.pinned() ? byAddress.get(address) : named(address);
+  }
+
+  void noteUse(Node node) {
+    if (inUse != node) {
+      inUse = node;
+    }
+  }
+
+  /** For work that is too light to deserve a connection, and to wake a node that has no other. */
+  @Nullable Node inUse() {
+    return closed ? null : inUse;
+  }
+
+  /** A further connection to a known node, which that serves on the given lane. */
+  @Nullable Node onLane(String address, int lane) {
+    var place = new OnLane(address, lane);
+    Node known = onLanes.get(place);
+    if (known != null || closed || !byAddress.containsKey(address)) {
+      return closed ? null : known;
+    }
+    return onLanes.computeIfAbsent(place, unused -> new Node(this, address, lane, config, loops));
+  }
+
+  /** The named nodes that it may use, and a few others, which may reach what those hold. */
+  List<Node> candidates(List<String> addresses) {
+    return Stream.concat(
+            addresses.stream()
+                .filter(address -> !config.pinned() || byAddress.containsKey(address))
+                .map(this::named),
+            all.stream().limit(OTHER_CANDIDATES))
+        .distinct()
+        .toList();
+  }
+
+  boolean hasAlternativeTo(Node failing) {
+    return !closed
+        && all.stream()
+            .anyMatch(
+                node ->
+                    !node.address().equals(failing.address())
+                        && (node.isHealthy() || node.isResponsive()));
+  }
+
+  /** Whether a node other than any one might be asked. */
+  boolean hasChoice() {
+    return hasSeveral() || !config.pinned();
+  }
+
+  boolean hasSeveral() {
+    return count() > 1;
+  }
+
+  int count() {
+    return all.size();
+  }
+
+  void close() {
+    closed = true;
+    all.forEach(Node::close);
+    onLanes.values().forEach(Node::close);
+  }
+
+  /**
+   * Searches the first few nodes within reach, in an order that is this client's own. The clients
+   * of a failed node so spread out, and none of them connects to the whole cluster.
+   */
+  private @Nullable Node standIn(Predicate<Node> wanted) {
+    int count = all.size();
+    for (int i = 0, reached = 0; i < count && reached < STAND_INS; i++) {
+      Node node = all.get((first + i) % count);
+      if (wanted.test(node)) {
+        return node;
+      }
+      reached += node.isOutOfReach() || node.isDraining() ? 0 : 1;
+    }
+    return null;
+  }
+
+  Node named(String address) {
+    Node known = byAddress.get(address);
+    return known != null ? known : byAddress.computeIfAbsent(address, this::add);
+  }
+
+  private Node add(String address) {
+    var node = new Node(this, address, 0, config, loops);
+    all.add(node);
+    return node;
+  }
+}

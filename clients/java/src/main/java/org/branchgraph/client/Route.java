@@ -1,0 +1,143 @@
+package org.branchgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.api.IdHash;
+import org.branchgraph.api.Stretch;
+
+/** What a client remembers about one branch, whichever {@link Branch} object it is used through. */
+final class Route {
+  private static final int BEGINS_PER_MAP = 64;
+
+  /** A connection that would carry fewer transactions a second costs more than it saves. */
+  private static final int RATE_PER_CONNECTION = 8;
+
+  private static final int FEW_IDS = 16;
+  private static final long MAP_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The nodes that lead a branch's shards, by the first hash of each shard. */
+  private static final class Leaders {
+    final long[] from;
+    final String[] nodes;
+    final long distinct;
+
+    /** By the low bits of an id's hash, how often a transaction began with it. Races lose a few. */
+    final int[] uses = new int[256];
+
+    Leaders(List<Stretch> stretches) {
+      from = stretches.stream().mapToLong(each -> Integer.toUnsignedLong(each.getFrom())).toArray();
+      nodes = stretches.stream().map(Stretch::getNode).toArray(String[]::new);
+      distinct = Arrays.stream(nodes).distinct().count();
+    }
+
+    String of(String id) {
+      int hash = IdHash.of(id.getBytes(UTF_8));
+      uses[hash & (uses.length - 1)]++;
+      int found = Arrays.binarySearch(from, Integer.toUnsignedLong(hash));
+      return nodes[found >= 0 ? found : Math.max(0, -found - 2)];
+    }
+
+    int usesOf(String id) {
+      return uses[IdHash.of(id.getBytes(UTF_8)) & (uses.length - 1)];
+    }
+  }
+
+  final BranchKey branch;
+
+  /** The stamp of the client's newest commit here. */
+  private final AtomicLong ownLast = new AtomicLong();
+
+  private final AtomicInteger begins = new AtomicInteger();
+  private volatile long mapDue = System.nanoTime();
+  private volatile long countedAt = mapDue;
+
+  /** Transactions a second, lately. */
+  private volatile double rate;
+
+  private volatile Leaders leaders = new Leaders(List.of());
+
+  /** The address of the node that serves the branch best, or empty. */
+  private volatile String hint;
+
+  private volatile int lane;
+
+  /** This client has deleted the branch, which a node may take a moment longer to hear. */
+  volatile boolean deleted;
+
+  Route(BranchKey branch, String hint) {
+    this.branch = branch;
+    this.hint = hint.intern(); // Thousands of branches name the same few nodes.
+  }
+
+  /** The best node for a transaction that starts with this entity. Either may be empty. */
+  String nodeFor(String id) {
+    Leaders known = leaders;
+    return known.nodes.length == 0 || id.isEmpty() || isLight() ? hint : known.of(id);
+  }
+
+  /** Whether this client does too little here to be worth a connection to each shard's leader. */
+  boolean isLight() {
+    return rate < RATE_PER_CONNECTION * Math.max(2, leaders.distinct);
+  }
+
+  /**
+   * Of a few ids, the one that this client names most, and else the first. Strong transactions take
+   * turns at a busy entity, and a turn is shortest for one that runs on the entity's own node.
+   */
+  String busiest(List<String> ids) {
+    Leaders known = leaders;
+    return known.nodes.length == 0 || ids.size() > FEW_IDS
+        ? ids.get(0)
+        : Collections.max(ids, Comparator.comparingInt(known::usesOf));
+  }
+
+  /** Counts a new transaction, and says whether it should ask for the branch's stretches. */
+  boolean wantsStretches(long now) {
+    if (begins.incrementAndGet() % BEGINS_PER_MAP != 0) {
+      return false;
+    }
+    // By halves, so that one burst opens no connections.
+    double gapNanos = Math.max(1, now - countedAt) / (double) BEGINS_PER_MAP;
+    rate = 1e9 / (rate == 0 ? gapNanos : (gapNanos + 1e9 / rate) / 2);
+    countedAt = now;
+    if (now - mapDue < 0 || isLight()) {
+      return false;
+    }
+    mapDue = now + MAP_GAP_NANOS;
+    return true;
+  }
+
+  /** The lane of the best node that serves the branch best, or 0 for any. */
+  int lane() {
+    return lane;
+  }
+
+  void learn(Answer answer, String from) {
+    if (!answer.betterNode.isEmpty()) {
+      hint = answer.betterNode;
+      lane = 0;
+    } else if (answer.betterLane != 0) {
+      hint = from;
+      lane = answer.betterLane;
+    }
+    if (!answer.stretches.isEmpty()) {
+      leaders = new Leaders(answer.stretches);
+      lane = 0;
+    }
+  }
+
+  long ownLast() {
+    return ownLast.get();
+  }
+
+  void committed(long stamp) {
+    ownLast.accumulateAndGet(stamp, Math::max);
+  }
+}

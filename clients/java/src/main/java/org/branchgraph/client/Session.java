@@ -1,0 +1,354 @@
+package org.branchgraph.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Requests;
+import org.branchgraph.api.TransactionsGrpc;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream to one node, which carries many transactions.
+ *
+ * <p>Any thread may {@link #send}; everything else happens on the connection's event loop. Requests
+ * that gather during one round of the {@link Loop} leave in one message, so batches grow with load
+ * and a lone request waits for nothing.
+ */
+final class Session extends ClientCall.Listener<Answers> {
+  private static final int CALLS_MAX = 200_000;
+  private static final int BUSY_CALLS = 8;
+  private static final int BACKLOG_CALLS_MIN = 1024;
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** Over a batch of more than 96 MiB a node would end the stream, with all its transactions. */
+  private static final int REQUEST_BYTES_MAX = 95 << 20;
+
+  private static final long TICK = MILLISECONDS.toNanos(50);
+  private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
+  private static final long PING_WHEN_IDLE = SECONDS.toNanos(5);
+
+  // Silence is counted in ticks, so that a pause of this process is not held against the node.
+  private static final int LATE_TICKS = 3;
+  private static final int SILENT_TICKS = 16;
+  private static final int CALM_TICKS = 100;
+  private static final int DEAD_TICKS = 600;
+
+  private final Node node;
+  private final Loop loop;
+  private final ClientCall<Requests, Answers> stream;
+  private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final Backlog backlog = new Backlog(System.nanoTime());
+  private final AtomicInteger calls = new AtomicInteger();
+  private final Map<Long, Call> awaited = new HashMap<>();
+  private final CompletableFuture<Boolean> greeting = new CompletableFuture<>();
+
+  private volatile @Nullable BranchgraphException end;
+  private volatile boolean greeted;
+  private volatile boolean draining;
+  private volatile boolean cutOff;
+  private volatile boolean queued;
+  private volatile int unansweredTicks;
+  private volatile int calmTicks = CALM_TICKS;
+  private @Nullable Future<?> ticker;
+  private boolean pinged = true; // The greeting is awaited like the answer to a ping.
+  private long heardAt;
+  private long wroteAt;
+  private long clusterNow;
+  private long lastId;
+  private long flushedInRound = -1;
+
+  Session(Node node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+    var method = TransactionsGrpc.getSessionMethod();
+    var decoding = method.toBuilder(method.getRequestMarshaller(), new AnswerDecoder()).build();
+    // A call ends with the context that it is made in, and all callers share this one.
+    Context callers = Context.ROOT.attach();
+    try {
+      this.stream = node.newCall(decoding);
+    } finally {
+      Context.ROOT.detach(callers);
+    }
+    onLoop(this::start);
+  }
+
+  Node node() {
+    return node;
+  }
+
+  boolean isGreeted() {
+    return greeted;
+  }
+
+  /** Fails if the session ends first. */
+  Future<?> greeting() {
+    return greeting;
+  }
+
+  boolean isClosed() {
+    return end != null;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  boolean isCutOff() {
+    return cutOff;
+  }
+
+  /**
+   * Too early to give up on its calls, but those sent now might have to be moved as well. A node
+   * that has just had a queue is more likely overloaded, and another would only pass the work to
+   * it.
+   */
+  boolean isLate() {
+    return greeted && unansweredTicks >= (calmTicks < CALM_TICKS ? SILENT_TICKS : LATE_TICKS);
+  }
+
+  boolean isSilent() {
+    return unansweredTicks >= SILENT_TICKS;
+  }
+
+  boolean isBusy() {
+    return calls.get() >= BUSY_CALLS;
+  }
+
+  /** Whether calls are made faster than the node answers them, so that more would only queue. */
+  boolean isBacklogged() {
+    return backlog.isStanding()
+        && calls.get() >= (queued ? BUSY_CALLS : BACKLOG_CALLS_MIN)
+        && unansweredTicks < LATE_TICKS;
+  }
+
+  void send(Call call) {
+    if (calls.get() >= CALLS_MAX) {
+      call.failed(new UnavailableException("too many calls are under way; wait for some to end"));
+      return;
+    }
+    calls.incrementAndGet();
+    outbox.add(call);
+    if (isClosed()) {
+      failUnsent();
+    } else if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
+      onLoop(this::flush);
+    }
+  }
+
+  void close(BranchgraphException cause) {
+    onLoop(() -> shut(cause));
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.thread().execute(task);
+    } catch (RejectedExecutionException e) {
+      end = Nodes.closedError();
+      failUnsent();
+    }
+  }
+
+  private void start() {
+    stream.start(this, node.headers());
+    stream.request(Integer.MAX_VALUE);
+    ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+  }
+
+  private void flush() {
+    if (flushedInRound == loop.round()) {
+      loop.inNextRound(this::flush);
+      return;
+    }
+    flushedInRound = loop.round();
+    flushDue.set(false);
+    while (greeted && !isClosed() && !outbox.isEmpty() && stream.isReady()) {
+      write(nextBatch());
+    }
+  }
+
+  private Requests nextBatch() {
+    var batch = Requests.newBuilder().setPatient(true);
+    long now = System.nanoTime();
+    int bytes = 0;
+    for (Call call; bytes < BATCH_BYTES && (call = outbox.poll()) != null; ) {
+      Request.Builder builder = call.request;
+      builder.setId(++lastId).setTimeoutMillis(call.nodeTimeoutMillis(now));
+      if (builder.hasCommit()) {
+        builder.getCommitBuilder().getIdBuilder().setSent(clusterNow);
+      }
+      Request request = builder.build();
+      if (request.getSerializedSize() > REQUEST_BYTES_MAX) {
+        calls.decrementAndGet();
+        call.failed(new InvalidArgumentException("a request holds at most 95 MiB; ask for less"));
+        continue;
+      }
+      if (builder.hasRollback()) {
+        calls.decrementAndGet();
+      } else {
+        awaited.put(lastId, call);
+        loop.count(1);
+      }
+      call.sent = true;
+      bytes += request.getSerializedSize();
+      batch.addRequests(request).setPatient(batch.getPatient() && !call.hurried);
+    }
+    return batch.build();
+  }
+
+  private void write(Requests batch) {
+    wroteAt = System.nanoTime();
+    stream.sendMessage(batch);
+  }
+
+  @Override
+  public void onReady() {
+    onLoop(this::flush);
+  }
+
+  // gRPC may call a listener from the thread that happens to drain its queue, hence the hops.
+  @Override
+  public void onMessage(Answers answers) {
+    onLoop(() -> receive(answers));
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    close(
+        status.isOk()
+            ? new NodeLostException(node.address(), "it ended the session")
+            : BranchgraphException.of(node.address(), status, trailers));
+  }
+
+  private void receive(Answers answers) {
+    heardAt = System.nanoTime();
+    pinged = false;
+    unansweredTicks = 0;
+    clusterNow = Math.max(clusterNow, answers.now);
+    draining |= answers.draining;
+    cutOff = answers.cutOff;
+    queued = answers.queuedMillis > 0;
+    if (answers.queuedMillis > NANOSECONDS.toMillis(TICK)) {
+      calmTicks = 0;
+    }
+    answers.nodes.forEach(node::heardOf);
+    if (!answers.partners.isEmpty()) {
+      node.heardOfPartners(answers.partners);
+    }
+    if (!greeted) {
+      greeted = true;
+      greeting.complete(true);
+      flush();
+    }
+    long shortestWait = Long.MAX_VALUE;
+    for (Answer answer : answers.all) {
+      Call call = awaited.remove(answer.id);
+      if (call != null) {
+        shortestWait = Math.min(shortestWait, heardAt - call.madeAt);
+        calls.decrementAndGet();
+        loop.count(-1);
+        if (call.caller.release(heardAt)) {
+          loop.wakesCaller(heardAt);
+        }
+        call.answered(answer);
+      }
+    }
+    if (shortestWait != Long.MAX_VALUE) {
+      backlog.answered(heardAt, Math.max(shortestWait, MILLISECONDS.toNanos(answers.queuedMillis)));
+    }
+  }
+
+  private void tick() {
+    long now = System.nanoTime();
+    calmTicks = Math.min(calmTicks + 1, CALM_TICKS);
+    if (pinged) {
+      unansweredTicks++;
+    } else if (isPingDue(now)) {
+      pinged = true;
+      write(Requests.getDefaultInstance());
+    }
+    if (unansweredTicks >= DEAD_TICKS) {
+      shut(new NodeLostException(node.address(), "it has been silent for 30 s"));
+      node.reconnect();
+    } else if (calls.get() > 0) {
+      boolean move = isSilent() && node.hasAlternative();
+      abandon(
+          call -> call.deadline - now < TICK || (move && call.movable),
+          () -> move ? new NodeLostException(node.address(), "it fell silent") : timedOut());
+    }
+  }
+
+  /** A node that answers its pings is up, so the error must not send the user looking for it. */
+  NodeLostException timedOut() {
+    return greeted && !isSilent()
+        ? NodeLostException.slow(node.address())
+        : new NodeLostException(node.address(), "the time ran out");
+  }
+
+  private boolean isPingDue(long now) {
+    boolean waiting = calls.get() > 0 || node.isWatched();
+    return now - heardAt > (waiting ? PING_WHEN_WAITING : PING_WHEN_IDLE)
+        || now - wroteAt > PING_WHEN_IDLE;
+  }
+
+  private void abandon(Predicate<Call> overdue, Supplier<NodeLostException> cause) {
+    List<Call> abandoned = new ArrayList<>();
+    // A rollback stays: it frees what the node holds, however late it arrives.
+    Predicate<Call> take =
+        call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
+    awaited.values().removeIf(take);
+    loop.count(-abandoned.size());
+    outbox.removeIf(take);
+    calls.addAndGet(-abandoned.size());
+    if (!abandoned.isEmpty()) {
+      NodeLostException lost = cause.get();
+      abandoned.forEach(call -> call.failed(lost));
+    }
+  }
+
+  private void shut(BranchgraphException cause) {
+    if (isClosed()) {
+      return;
+    }
+    end = cause;
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
+    stream.cancel("the client left", null);
+    List<Call> lost = List.copyOf(awaited.values());
+    awaited.clear();
+    loop.count(-lost.size());
+    lost.forEach(call -> call.failed(cause));
+    failUnsent();
+  }
+
+  private void failUnsent() {
+    BranchgraphException cause = end;
+    if (cause != null) {
+      greeting.completeExceptionally(cause);
+    }
+    for (Call call; cause != null && (call = outbox.poll()) != null; ) {
+      calls.decrementAndGet();
+      call.failed(cause);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+"""Between props' values and pandas' columns: the one conversion behind frames and tables.
+
+What is read and written back unchanged is stored as it was, and what cannot be stored is refused.
+"""
+
+import datetime
+import json
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from branchgraph import _values
+from branchgraph._errors import InvalidArgument
+
+# Some of a prop's values, all of one kind: their rows, and an array of them.
+Run = tuple[Any, Any]
+
+_DTYPES = {bool: "?", int: "<i8", float: "<f8"}
+_EXACT_INTEGER_MAX = 2**53
+# In DataFrame.attrs, for each column of doubles: the ids whose values are integers, with those.
+# They are JSON text, which pandas hands on without a copy, and saves with Parquet.
+_INTEGERS = "branchgraph.integers"
+
+
+class StoredNaN(float):
+    """A NaN that is a value. In a column of objects, any other NaN is pandas' mark of a gap."""
+
+
+def runs_of(values: list[Any]) -> list[Run]:
+    """Sorts a prop's values by kind. None is a gap."""
+    rows: dict[type, list[int]] = {}
+    for row, value in enumerate(values):
+        if value is not None:
+            rows.setdefault(type(value), []).append(row)
+    return [
+        (np.array(some), np.fromiter((values[row] for row in some), _DTYPES.get(kind, object)))
+        for kind, some in rows.items()
+    ]
+
+
+def choose(
+    runs: Mapping[str, list[Run]], names: list[str] | None, rows: int, missing_ok: bool
+) -> dict[str, list[Run]]:
+    """The runs of the props that were asked for, or of all."""
+    for name in names or ():
+        if rows and not missing_ok and not runs.get(name):
+            raise InvalidArgument(
+                f"none of the {rows} rows has a prop {name!r}; check its spelling,"
+                " or pass missing_ok=True for an empty column"
+            )
+    return {name: runs.get(name, []) for name in (sorted(runs) if names is None else names)}
+
+
+def table(props: Mapping[str, list[Run]], index: Any) -> Any:
+    """A DataFrame, whose index ends in the entities' ids."""
+    columns = {name: assemble(runs, len(index)) for name, runs in props.items()}
+    frame = pd.DataFrame(columns, index, copy=False)
+    for name, runs in props.items():
+        integers = [run for run in runs if run[1].dtype.kind == "i"]
+        if integers and columns[name].dtype.kind == "f":
+            rows, values = map(np.concatenate, zip(*integers, strict=True))
+            pairs = [index.get_level_values(-1)[rows].tolist(), values.tolist()]
+            frame.attrs.setdefault(_INTEGERS, {})[name] = json.dumps(pairs)
+    return frame
+
+
+def assemble(runs: list[Run], count: int) -> Any:
+    """A column of the plainest dtype that holds every value, and every gap, exactly."""
+    dtype = _dtype([values for _, values in runs])
+    column = np.full(count, None if dtype.kind == "O" else 0, dtype)
+    missing = np.ones(count, bool)
+    for rows, values in runs:
+        column[rows] = values
+        missing[rows] = False
+        if dtype.kind == "O" and values.dtype.kind == "f":
+            column[rows[np.isnan(values)]] = np.array([StoredNaN("nan")], object)
+    if dtype.kind == "f":
+        if np.isnan(column).any():  # A stored NaN is a value, so the gaps need another mark.
+            return pd.arrays.FloatingArray(column, missing)
+        column[missing] = np.nan
+    elif dtype.kind != "O" and missing.any():
+        masked = pd.arrays.IntegerArray if dtype.kind == "i" else pd.arrays.BooleanArray
+        return masked(column, missing)
+    elif dtype.kind == "O" and any(values.dtype.kind == "f" for _, values in runs):
+        return pd.Index(column, dtype=object)  # Or pandas may take it for text with gaps.
+    return column
+
+
+def _dtype(arrays: list[Any]) -> Any:
+    kinds = {each.dtype.kind for each in arrays}
+    if len(kinds) == 1:
+        return arrays[0].dtype
+    numbers = kinds <= {"i", "f"} and all(
+        each.min() >= -_EXACT_INTEGER_MAX and each.max() <= _EXACT_INTEGER_MAX
+        for each in arrays
+        if each.dtype.kind == "i"
+    )
+    return np.dtype(float if numbers else object)
+
+
+def name_of(label: object) -> str:
+    """The prop that a column stands for."""
+    return _values.text("a column's name", _plain(label))
+
+
+def take_apart(frame: Any, position: int) -> list[Run]:
+    """The values in a column of a DataFrame that is indexed by id. The other rows are gaps."""
+    name, series = name_of(frame.columns[position]), frame.iloc[:, position]
+    present = ~series.isna().to_numpy(bool)
+    if series.dtype == object:
+        present[~present] = [type(each) is StoredNaN for each in series.to_numpy()[~present]]
+    rows = np.flatnonzero(present)
+    # With the gaps gone, pandas has no reason to turn integers into doubles.
+    values = _array(name, series.array[rows])
+    noted = frame.attrs.get(_INTEGERS, {}).get(name)
+    if noted is None or values.dtype.kind != "f":
+        return [(rows, values)]
+    read = dict(zip(*json.loads(noted), strict=True))
+    same = np.array([read.get(id, np.nan) for id in frame.index[rows]], float) == values
+    same &= (values != 0) | ~np.signbit(values)
+    return [(rows[same], values[same].astype(_DTYPES[int])), (rows[~same], values[~same])]
+
+
+def _array(name: str, values: Any) -> Any:
+    if isinstance(values, pd.Categorical):
+        values = values.categories.array[values.codes]
+    kind = values.dtype.kind
+    if kind == "u" and (values.to_numpy("<u8") > _values.INTEGER_MAX).any():
+        raise InvalidArgument(f"prop {name!r} is beyond 64 bits; store it as text or a float")
+    if kind in "biu" or (kind == "f" and getattr(values.dtype, "itemsize", 8) <= 8):
+        return np.asarray(values, _DTYPES[{"b": bool, "f": float}.get(kind, int)])
+    # By way of NumPy, Arrow's nulls within lists would become NaNs, and their neighbours doubles.
+    in_arrow = isinstance(values, pd.arrays.ArrowExtensionArray)
+    if in_arrow and "time64[ns]" in str(values.dtype):
+        raise InvalidArgument(f"prop {name!r} has times of day in nanoseconds; cast them to text")
+    objects = values.__arrow_array__().to_pylist() if in_arrow else values
+    return np.fromiter(map(_plain, objects), object, len(values))
+
+
+def _plain(value: Any) -> Any:
+    """Dates and times become ISO 8601 text, with all their digits and their offset."""
+    if type(value) is str or value is pd.NaT:
+        return value
+    if isinstance(value, pd.Period):
+        return str(value)
+    if isinstance(value, np.datetime64):
+        return _plain(pd.Timestamp(value))
+    if isinstance(value, datetime.date | datetime.time):
+        return value.isoformat()
+    if isinstance(value, list | tuple) or (
+        isinstance(value, np.ndarray) and value.ndim == 1 and value.dtype.kind in "MO"
+    ):
+        return [_plain(item) for item in value]
+    return value

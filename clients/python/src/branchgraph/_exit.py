@@ -1,0 +1,77 @@
+"""Gets last work done before this process ends, however it was started.
+
+`atexit` will not do. It runs when no more threads can be started, and not at all in a worker that
+`multiprocessing` has forked. But every process waits for its threads that are no daemons.
+"""
+
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+
+def call_before_exit(last_work: Callable[[], None]) -> None:
+    """Call it once in a process. If that is ending already, the work is done now."""
+    main = threading.main_thread()
+    in_main = threading.current_thread() is main
+    try:
+        if in_main and not main.is_alive():
+            raise RuntimeError("threads have been waited for already")
+        threading.Thread(
+            target=_after_all_threads, args=(last_work,), name="branchgraph-exit", daemon=False
+        ).start()
+    except RuntimeError:
+        last_work()
+        return
+    if in_main and multiprocessing.parent_process() is not None and os.name == "posix":
+        _defer_termination(last_work)
+
+
+def _after_all_threads(last_work: Callable[[], None]) -> None:
+    threading.main_thread().join()
+    self = threading.current_thread()
+    while others := [
+        thread
+        for thread in threading.enumerate()
+        if thread.is_alive() and not thread.daemon and thread is not self
+    ]:
+        others[0].join()
+    last_work()
+
+
+def _defer_termination(last_work: Callable[[], None]) -> None:
+    """Leaving `with Pool()` ends its workers by SIGTERM. A program's own handler is left alone."""
+    if signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL:
+        return
+    signals, wake_up = os.pipe()
+    os.set_blocking(wake_up, False)
+
+    def handler(number: int, frame: object) -> None:
+        with suppress(BlockingIOError):
+            os.write(wake_up, bytes([number]))
+
+    def await_signal() -> None:
+        while os.read(signals, 1)[0] != signal.SIGTERM or not is_installed():
+            pass
+        try:
+            last_work()
+        finally:
+            os._exit(128 + signal.SIGTERM)
+
+    def is_installed() -> bool:
+        return signal.getsignal(signal.SIGTERM) is handler
+
+    def uninstall() -> None:
+        if is_installed():
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            if (other := signal.set_wakeup_fd(-1)) != wake_up:
+                signal.set_wakeup_fd(other)
+
+    threading.Thread(target=await_signal, name="branchgraph-sigterm", daemon=True).start()
+    signal.signal(signal.SIGTERM, handler)
+    # The handler alone would wait for the main thread, which may be blocked for good.
+    if (earlier := signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)) != -1:
+        signal.set_wakeup_fd(earlier)
+    os.register_at_fork(after_in_child=uninstall)

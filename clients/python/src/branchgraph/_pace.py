@@ -1,0 +1,48 @@
+"""How hard a client may press a node, and how much of a hurry it is in."""
+
+import threading
+from time import monotonic
+
+_PAUSE_MAX = 0.02  # After a longer pause, a few milliseconds in a node make little difference.
+_LOOP_CALLS_MIN = 8  # Fewer calls in a row are one short job.
+_ANSWERS_PER_RETRY = 10
+_CREDIT_MAX = 100 * _ANSWERS_PER_RETRY
+
+
+class _Caller(threading.local):
+    """The calling thread. In a loop of blocking calls, it would lose by a node's batching."""
+
+    _released_at = -_PAUSE_MAX
+    _calls_in_loop = 0
+
+    def released(self) -> None:
+        """Notes that an answer which it was waiting for has come."""
+        self._released_at = monotonic()
+
+    def is_hurried(self) -> bool:
+        """Counts a call, and says whether a slower answer would hold up the next."""
+        in_loop = monotonic() - self._released_at < _PAUSE_MAX
+        self._calls_in_loop = self._calls_in_loop + 1 if in_loop else 0
+        return self._calls_in_loop >= _LOOP_CALLS_MIN
+
+
+caller = _Caller()
+
+
+class RetryBudget:
+    """Keeps the retries of an overloaded node's refusals to a tenth of what it has served.
+
+    It has no lock, since a count that is lost in a race does no harm.
+    """
+
+    def __init__(self) -> None:
+        self._credit = _CREDIT_MAX
+
+    def served(self) -> None:
+        self._credit = min(self._credit + 1, _CREDIT_MAX)
+
+    def try_retry(self) -> bool:
+        allowed = self._credit >= _ANSWERS_PER_RETRY
+        if allowed:
+            self._credit -= _ANSWERS_PER_RETRY
+        return allowed

@@ -1,0 +1,163 @@
+"""Which node the client asks, and how, as seen by stub nodes."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import grpc
+import pytest
+
+from branchgraph import Branch, Error, Unavailable, _pace, connect
+from branchgraph._nodes import Attempts
+from branchgraph.v1 import branches_pb2, graph_pb2
+from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
+
+OVERLOADED = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, overloaded=True, message="overloaded")
+
+
+class Stub:
+    """A node that commits everything, or else refuses it. As earlier releases, it has no ticket."""
+
+    def __init__(self) -> None:
+        self.batches: list[Requests] = []
+        self.problem: graph_pb2.Problem | None = None
+        self.partners: list[str] = []
+        self.queued_millis = 0
+        self.server = grpc.server(ThreadPoolExecutor(4))
+        session = grpc.stream_stream_rpc_method_handler(
+            self._session, Requests.FromString, Replies.SerializeToString
+        )
+        fork = grpc.unary_unary_rpc_method_handler(self._fork, branches_pb2.ForkRequest.FromString)
+        self.server.add_generic_rpc_handlers(
+            [
+                grpc.method_handlers_generic_handler(f"branchgraph.v1.{service}", methods)
+                for service, methods in (
+                    ("Transactions", {"Session": session}),
+                    ("Branches", {"Fork": fork}),
+                )
+            ]
+        )
+        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+        self.server.start()
+
+    def requests(self) -> int:
+        return sum(len(batch.requests) for batch in self.batches)
+
+    def _fork(self, request: branches_pb2.ForkRequest, context: object) -> bytes:
+        assert request.request_id
+        forks = [branches_pb2.BranchInfo(id=2, name=name) for name in request.names]
+        return branches_pb2.BranchList(branches=forks).SerializeToString()
+
+    def _session(self, batches: Iterator[Requests], context: object) -> Iterator[Replies]:
+        yield Replies(partners=self.partners)
+        for batch in batches:
+            if batch.requests:
+                self.batches.append(batch)
+            result = {"problem": self.problem, "committed": Committed(stamp=1)}
+            del result["committed" if self.problem else "problem"]
+            replies = [Reply(id=request.id, **result) for request in batch.requests]  # type: ignore[arg-type]
+            yield Replies(replies=replies, queued_millis=self.queued_millis)
+
+
+@pytest.fixture
+def stubs() -> Iterator[list[Stub]]:
+    with ExitStack() as stack:
+        started = [Stub() for _ in range(6)]
+        for stub in started:
+            stack.callback(stub.server.stop, 0)
+        yield started
+
+
+def led_by_first(stubs: list[Stub]) -> Branch:
+    db = connect(nodes=[stub.address for stub in stubs], token="t", timeout=60)
+    return db._branch(branches_pb2.BranchInfo(id=1, name="main", best_node=stubs[0].address))
+
+
+def add(branch: Branch) -> None:
+    branch.run(lambda tx: tx.add("a", {"flow": 1}), "weak")
+
+
+def in_new_thread(work: Callable[[], None]) -> None:
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(work).result()
+
+
+def test_only_a_loop_of_blocking_calls_is_in_a_hurry(
+    stubs: list[Stub], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = [0.0]
+    monkeypatch.setattr(_pace, "monotonic", lambda: clock[0])
+    branch, batches = led_by_first(stubs), stubs[0].batches
+
+    def calls(pause: float, call: Callable[[], object]) -> list[bool]:
+        def loop() -> None:
+            for _ in range(30):
+                clock[0] += pause
+                call()
+
+        batches.clear()
+        in_new_thread(loop)
+        branch._nodes.pipeline.drain()
+        return [batch.patient for batch in batches]
+
+    def add_without_waiting() -> None:
+        tx = branch.transaction("weak")
+        tx.add("a", {"flow": 1})
+        tx.commit_async()
+
+    assert calls(0.1, lambda: add(branch)) == [True] * 30
+    assert calls(0.001, lambda: add(branch)) == [True] * 8 + [False] * 22
+    assert set(calls(0.001, add_without_waiting)) == {True}
+
+
+def test_an_overloaded_leader_is_asked_again_within_a_budget(stubs: list[Stub]) -> None:
+    branch = led_by_first(stubs)
+    stubs[0].problem = OVERLOADED
+    for _ in range(80):
+        with pytest.raises(Unavailable, match="overloaded"):
+            add(branch)
+    assert [stub.requests() for stub in stubs] == [80 + 100, 0, 0, 0, 0, 0]
+
+
+def test_a_long_queue_at_a_node_holds_back_new_commits(stubs: list[Stub]) -> None:
+    branch = led_by_first(stubs)
+    add(branch)
+    assert not branch._nodes.pipeline._held_back_until
+    stubs[0].queued_millis = 400
+    add(branch)
+    assert branch._nodes.pipeline._held_back_until
+
+
+def test_a_lost_nodes_work_goes_to_its_partners(stubs: list[Stub]) -> None:
+    stubs[0].partners = [stubs[3].address, stubs[4].address]
+    branches = [led_by_first(stubs) for _ in range(3)]
+    for branch in branches:
+        add(branch)
+    stubs[0].server.stop(0).wait()
+    for branch in branches:
+        add(branch)
+    assert {index for index, stub in enumerate(stubs[1:], 1) if stub.batches} <= {3, 4}
+
+
+def test_the_time_is_shared_among_nodes_that_have_not_failed(stubs: list[Stub]) -> None:
+    attempts = Attempts(led_by_first(stubs[:3])._nodes, timeout=10_000)
+    asked: Counter[str] = Counter()
+    shares = []
+    for _ in range(3):
+        node = attempts.next("")
+        asked[node.address] += 1
+        shares.append(round((attempts.attempt_deadline() - time.monotonic()) / 10_000, 2))
+        attempts.failed(node)
+    assert (len(asked), shares) == (3, [0.25, 0.5, 1])
+
+
+def test_a_cluster_without_tickets_forks_but_is_not_asked_for_what_it_would_ignore(
+    stubs: list[Stub],
+) -> None:
+    main = led_by_first(stubs)
+    fork = main.fork("wet")
+    assert fork.name == fork._ref == "wet"
+    with pytest.raises(Error, match="upgrade it first"):
+        fork.merge_into(main, types=["Dam"])

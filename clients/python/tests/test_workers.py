@@ -1,0 +1,43 @@
+"""Branches in other processes."""
+
+import multiprocessing
+import os
+import pickle
+
+import pytest
+from reading import props
+
+from branchgraph import Branch, InvalidArgument
+
+
+def add_one(branch: Branch) -> tuple[int, int]:
+    branch.run(lambda tx: tx.add("a", {"flow": 1}), "weak")
+    return os.getpid(), branch._nodes.client_id
+
+
+def test_the_tasks_of_a_worker_share_one_client(branch: Branch) -> None:
+    with multiprocessing.get_context("spawn").Pool(2) as pool:
+        clients = set(pool.map(add_one, [branch] * 20, chunksize=1))
+    assert len(clients) == len(dict(clients))
+    assert props(branch) == {"flow": 21}
+
+
+def test_a_copy_has_the_senders_commits(branch: Branch) -> None:
+    add_one(branch)
+    copy = pickle.loads(pickle.dumps(branch))
+    assert copy._nodes is not branch._nodes
+    assert props(copy.transaction("weak")) == {"flow": 2}
+
+
+def test_a_transaction_says_why_it_cannot_be_passed(branch: Branch) -> None:
+    with pytest.raises(InvalidArgument, match="pass its branch"):
+        pickle.dumps(branch.transaction())
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_forked_worker_says_why_it_cannot_use_a_branch(branch: Branch) -> None:
+    with (
+        multiprocessing.get_context("fork").Pool(1) as pool,
+        pytest.raises(InvalidArgument, match="spawn"),
+    ):
+        pool.apply(add_one, [branch])

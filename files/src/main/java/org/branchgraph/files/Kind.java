@@ -1,7 +1,0 @@
-package org.branchgraph.files;
-
-/** What a file's rows describe. */
-enum Kind {
-  ENTITIES,
-  LINKS
-}

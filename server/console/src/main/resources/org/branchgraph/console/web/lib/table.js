@@ -1,0 +1,102 @@
+// A table that filters, sorts and pages, so that it draws few rows however many it holds.
+import { h, patch } from './dom.js';
+import { COLLATOR, count } from './format.js';
+import { empty, matcher, searchBox } from './widgets.js';
+
+const PAGE_ROWS = 50;
+
+export const textColumn = (title, key, show = key) => ({ title, key, show });
+
+export const numberColumn = (title, key, format = count) => ({
+  title,
+  key,
+  show: (row) => format(key(row)),
+  numeric: true,
+});
+
+export class Table {
+  #columns;
+  #none;
+  #rows = [];
+  #partial = false;
+  #page = 0;
+  #order = null;
+  #search;
+  #grid = h('div.scroll');
+  #pager = h('div.pager');
+  #tools;
+
+  constructor(columns, none, filter = '') {
+    this.#columns = columns;
+    this.#none = none;
+    this.#search = searchBox('Filter', columns.map((column) => column.title).join(), filter, () => this.#turnTo(0));
+    this.#tools = h('div.tools', this.#search, this.#pager);
+    this.element = h('div', this.#tools, this.#grid);
+  }
+
+  /** Partial rows are those loaded so far. */
+  show(rows, partial = false) {
+    this.#partial = partial;
+    this.#rows = rows;
+    this.#turnTo(this.#page);
+    return this.element;
+  }
+
+  #turnTo(page) {
+    const rows = this.#selected();
+    const last = Math.max(0, Math.ceil(rows.length / PAGE_ROWS) - 1);
+    this.#page = Math.min(page, last);
+    const first = this.#page * PAGE_ROWS;
+    const shown = rows.slice(first, first + PAGE_ROWS);
+    const turn = (label, to) =>
+      h('button', { onclick: () => this.#turnTo(to) }, (to < 0 || to > last) && { disabled: '' }, label);
+
+    this.#tools.hidden = this.#rows.length <= 10 && !this.#search.value;
+    patch(
+      this.#pager,
+      this.#partial && h('span.muted', `The filter searches only the ${count(this.#rows.length)} loaded`),
+      last > 0 && [
+        h('span.muted', `${count(first + 1)}–${count(first + shown.length)} of ${count(rows.length)}`),
+        turn('Previous', this.#page - 1),
+        turn('Next', this.#page + 1),
+      ],
+    );
+    patch(this.#grid, shown.length ? this.#table(shown) : empty(this.#absence()));
+  }
+
+  #absence() {
+    if (this.#partial) return 'None among those loaded so far.';
+    return this.#rows.length ? 'Nothing matches the filter.' : this.#none;
+  }
+
+  #selected() {
+    const matches = matcher(this.#search.value);
+    const texts = this.#columns.filter((column) => !column.numeric);
+    const rows = this.#rows.filter((row) => texts.some(({ key }) => matches(key(row))));
+    if (!this.#order) return rows;
+    const { column: { key, numeric }, sign } = this.#order;
+    return rows.sort((a, b) => sign * (numeric ? key(a) - key(b) : COLLATOR.compare(key(a), key(b))));
+  }
+
+  #table(rows) {
+    const cell = (column, row) => h(column.numeric ? 'td.number' : 'td', column.show(row));
+    return h(
+      'table',
+      h('thead', h('tr', this.#columns.map((column) => this.#heading(column)))),
+      h('tbody', rows.map((row) => h('tr', this.#columns.map((column) => cell(column, row))))),
+    );
+  }
+
+  #heading(column) {
+    const sign = this.#order?.column === column ? this.#order.sign : 0;
+    const onclick = () => {
+      this.#order = { column, sign: -sign || (column.numeric ? -1 : 1) };
+      this.#turnTo(0);
+    };
+    return h(
+      column.numeric ? 'th.number' : 'th',
+      sign !== 0 && { 'aria-sort': sign > 0 ? 'ascending' : 'descending' },
+      h('button', { onclick }, column.title),
+    );
+  }
+}

@@ -1,0 +1,87 @@
+// What differs between two snapshots, fetched a part at a time.
+import { call, snapshotOf } from '../lib/api.js';
+import { changedFields, kindBadge, kindOf } from '../lib/changes.js';
+import { fill, h, link } from '../lib/dom.js';
+import { counted, stampTime } from '../lib/format.js';
+import { Table, textColumn } from '../lib/table.js';
+import { card, empty, failure, later, paramsForm } from '../lib/widgets.js';
+
+const CHANGES_AT_ONCE = 1000;
+const WHEN = 'now, or a stamp, tag or time';
+
+export function diff(params, signal) {
+  const form = paramsForm('diff', params, 'Compare', [
+    ['from', 'From branch', 'where the other was forked'],
+    ['fromAt', 'At', WHEN],
+    ['to', 'To branch'],
+    ['toAt', 'At', WHEN],
+  ]);
+  const hint = 'Name a fork under "To branch" to see its changes, or name any two branches.';
+  return [form, params.to ? later(() => compare(params, signal)) : empty(hint)];
+}
+
+async function compare({ from, fromAt, to, toAt }, signal) {
+  const target = await snapshotOf(to, toAt);
+  const base = from || fromAt ? (await snapshotOf(from ?? to, fromAt)).snapshot : target.ancestors[0];
+  if (!base) throw new Error(`'${to}' is no fork. Name a branch or a time to compare it with.`);
+
+  const entityLink = (id) => link(id, 'entity', { branch: to, id, at: toAt });
+  const tables = { entities: entityTable(entityLink), links: linkTable(entityLink) };
+  const found = { entities: [], links: [] };
+  const size = () => found.entities.length + found.links.length;
+  const summary = h('div.tools');
+  const notice = h('div');
+  let range = {};
+
+  async function extend() {
+    const enough = size() + CHANGES_AT_ONCE;
+    while (range && size() < enough && !signal.aborted) {
+      const page = await call('Diff', { from: base, to: target.snapshot, range, limit: CHANGES_AT_ONCE });
+      found.entities.push(...page.entities);
+      found.links.push(...page.links);
+      range = page.rest;
+    }
+    tables.entities.show(found.entities, Boolean(range));
+    tables.links.show(found.links, Boolean(range));
+    const tally = `${counted(found.entities.length, 'entity', 'entities')} and ${counted(found.links.length, 'link')} differ`;
+    fill(
+      summary,
+      h('h1', range ? `${tally} so far` : tally),
+      range && h('button', { onclick }, 'Load more'),
+      h('span.muted.push', `From ${stampTime(base.stamp)} to ${stampTime(target.snapshot.stamp)}`),
+    );
+  }
+
+  function onclick({ target: button }) {
+    button.disabled = true;
+    fill(notice);
+    extend().catch((error) => {
+      fill(notice, failure(error.message));
+      button.disabled = false;
+    });
+  }
+
+  await extend();
+  if (size() === 0) return empty('There is no difference.');
+  return [summary, notice, card('Entities', null, tables.entities.element), card('Links', null, tables.links.element)];
+}
+
+const KIND = textColumn('Change', kindOf, kindBadge);
+const FIELDS = textColumn('Fields', (change) => changedFields(change).textContent, changedFields);
+
+function entityTable(entityLink) {
+  const id = textColumn('Entity', (change) => change.id, (change) => entityLink(change.id));
+  return new Table([KIND, id, FIELDS], 'None.');
+}
+
+function linkTable(entityLink) {
+  const part = (name) => (change) => (change.after ?? change.before)[name];
+  const end = (title, name) => textColumn(title, part(name), (change) => entityLink(part(name)(change)));
+  const columns = [
+    end('Source', 'source'),
+    textColumn('Type', part('type')),
+    end('Target', 'target'),
+    textColumn('Key', part('key')),
+  ];
+  return new Table([KIND, ...columns, FIELDS], 'None.');
+}

@@ -1,0 +1,143 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import java.util.List;
+import java.util.Objects;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchList;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.UsageList;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+
+/** The public calls on branches and tags. */
+public final class BranchApi {
+  private static final int PAGE = 2000;
+
+  private final Gateway gateway;
+  private final Catalog catalog;
+
+  public BranchApi(Gateway gateway) {
+    this.gateway = gateway;
+    catalog = gateway.catalog();
+  }
+
+  public void register(Api api) {
+    Caller.Role reader = Caller.Role.READER;
+    Caller.Role writer = Caller.Role.WRITER;
+    Lifecycle lifecycle = new Lifecycle(gateway);
+    Tags tags = new Tags(gateway);
+    api.serve(BranchesGrpc.getGetBranchMethod(), reader, this::get);
+    api.serve(BranchesGrpc.getListBranchesMethod(), reader, this::list);
+    api.serve(BranchesGrpc.getListUsageMethod(), reader, this::usage);
+    api.serve(BranchesGrpc.getForkMethod(), writer, this::fork);
+    api.serve(BranchesGrpc.getDeleteBranchMethod(), writer, describing(lifecycle::delete));
+    api.serve(BranchesGrpc.getUndeleteBranchMethod(), writer, describing(lifecycle::undelete));
+    api.serve(BranchesGrpc.getPurgeBranchMethod(), Caller.Role.ADMIN, describing(lifecycle::purge));
+    api.serve(BranchesGrpc.getAlterBranchMethod(), writer, describing(lifecycle::alter));
+    api.serve(BranchesGrpc.getCreateTagMethod(), writer, tags::create);
+    api.serve(BranchesGrpc.getDeleteTagMethod(), writer, tags::delete);
+    api.serve(
+        BranchesGrpc.getListTagsMethod(),
+        reader,
+        (caller, request, deadline) -> tags.list(request.getName(), deadline));
+    api.serve(
+        BranchesGrpc.getFindStampMethod(),
+        reader,
+        (caller, request, deadline) -> tags.find(request, deadline));
+  }
+
+  private <Q> Api.Handler<Q, BranchInfo> describing(Api.Handler<Q, Receipt> change) {
+    return (caller, request, deadline) ->
+        describe(change.handle(caller, request, deadline)).getBranches(0);
+  }
+
+  private BranchInfo get(Caller caller, BranchName request, Deadline deadline) {
+    if (BranchRef.parse(request.getName()) == null) {
+      Names.check("branch", request.getName());
+    }
+    return describe(gateway.views().branch(request.getName(), deadline));
+  }
+
+  private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
+    List<Branch> page = page(request, deadline);
+    BranchList.Builder list = BranchList.newBuilder().setCursor(cursorAfter(page));
+    page.forEach(branch -> list.addBranches(describe(branch)));
+    return list.build();
+  }
+
+  private UsageList usage(Caller caller, ListBranchesRequest request, Deadline deadline) {
+    List<Branch> page = page(request, deadline);
+    return UsageList.newBuilder()
+        .addAllBranches(new Usage(gateway).of(page, deadline))
+        .setCursor(cursorAfter(page))
+        .build();
+  }
+
+  private List<Branch> page(ListBranchesRequest request, Deadline deadline) {
+    CatalogView current = gateway.views().current(deadline);
+    return current.branchesAfter(request.getCursor()).limit(PAGE).toList();
+  }
+
+  private static String cursorAfter(List<Branch> page) {
+    return page.size() == PAGE ? page.getLast().getName() : "";
+  }
+
+  private BranchList fork(Caller caller, ForkRequest request, Deadline deadline) {
+    return describe(new Forks(gateway).fork(caller, request, deadline));
+  }
+
+  private BranchList describe(Receipt receipt) {
+    BranchList.Builder list = BranchList.newBuilder();
+    for (int id : receipt.getBranchesList()) {
+      Branch branch = catalog.view().branch(id);
+      if (branch == null || branch.getCreatedIn() > receipt.getMadeIn()) {
+        throw NOT_FOUND.because("the change was made, and the branch has been deleted since");
+      }
+      list.addBranches(describe(branch));
+    }
+    return list.build();
+  }
+
+  private BranchInfo describe(Branch branch) {
+    CatalogView view = catalog.view();
+    int id = branch.getId();
+    Branch parent = view.branch(branch.getParent());
+    List<Shard> shards = view.shardsOf(id);
+    List<String> nodes =
+        shards.size() > 1
+            ? List.of()
+            : shards.getFirst().getMembersList().stream()
+                .map(member -> Objects.requireNonNullElse(view.clientAddress(member.getNode()), ""))
+                .toList();
+    long expiry = gateway.ages().expiry(branch);
+    return BranchInfo.newBuilder()
+        .setId(id)
+        .setGeneration(BranchRef.of(branch).generation())
+        .setRef(BranchRef.of(branch).text())
+        .setName(branch.getName())
+        .setOwner(branch.getOwner())
+        .setParent(parent == null ? "" : parent.getName())
+        .setParentId(branch.getParent())
+        .setForkedAt(branch.getForkedAt())
+        .setMirror(branch.getMirror())
+        .setBestNode(nodes.isEmpty() ? "" : nodes.getFirst())
+        .addAllPartners(nodes.stream().skip(1).filter(node -> !node.isEmpty()).toList())
+        .addAllWriters(branch.getWritersList())
+        .setExpiresUnixMillis(expiry == 0 ? 0 : new WallTimes(view).toUnixMillis(expiry))
+        .build();
+  }
+}

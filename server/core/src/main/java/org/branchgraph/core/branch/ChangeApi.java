@@ -1,0 +1,62 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.protobuf.ByteString;
+import java.util.random.RandomGenerator;
+import org.branchgraph.api.ChangeOutcome;
+import org.branchgraph.api.ChangesGrpc;
+import org.branchgraph.api.ResolveChangeRequest;
+import org.branchgraph.api.Ticket;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+
+/** The calls before and after a {@link ClientChange}. */
+public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
+  private static final long REFRESH_MILLIS = 500;
+
+  public void register(Api api) {
+    api.serve(
+        ChangesGrpc.getBeginChangeMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> begin(deadline));
+    api.serve(
+        ChangesGrpc.getResolveChangeMethod(),
+        Caller.Role.WRITER,
+        (caller, request, deadline) -> resolve(request, deadline));
+  }
+
+  /** A copy that lags a little costs the caller a conflict at worst, so it need not be fresh. */
+  private Ticket begin(Deadline deadline) {
+    Catalog catalog = gateway.catalog();
+    if (!catalog.isInReach()) {
+      catalog.refresh(deadline);
+    } else if (catalog.isBehindOnPurpose()) {
+      catalog.refreshIfReachable(deadline.within(REFRESH_MILLIS));
+    }
+    byte[] seed = new byte[Tokens.SEED_BYTES];
+    secrets.nextBytes(seed);
+    return Ticket.newBuilder()
+        .setVersion(catalog.view().version())
+        .setSeed(ByteString.copyFrom(seed))
+        .build();
+  }
+
+  private ChangeOutcome resolve(ResolveChangeRequest request, Deadline deadline) {
+    long id = request.getRequestId();
+    if (id == 0 || request.getVersion() == 0) {
+      throw INVALID_ARGUMENT.because("only a change with an id and a ticket can be resolved");
+    }
+    Receipt receipt =
+        new ClientChange(gateway.catalog(), gateway.clock(), id, request.getVersion(), deadline)
+            .resolve();
+    new Lifecycle(gateway).awaitShards(receipt, deadline);
+    return ChangeOutcome.newBuilder().setStamp(receipt.getStamp()).build();
+  }
+}

@@ -1,0 +1,121 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.Views;
+
+/** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
+record Forks(Gateway gateway) {
+  private static final int FORKS_MAX = 20_000;
+
+  Receipt fork(Caller caller, ForkRequest request, Deadline deadline) {
+    Receipt receipt =
+        gateway.change(request, deadline).prepareAndMake(() -> prepare(caller, request, deadline));
+    return new Lifecycle(gateway).awaitShards(receipt, deadline);
+  }
+
+  private ClientChange.Body prepare(Caller caller, ForkRequest request, Deadline deadline) {
+    check(request);
+    long ttl = Lifecycle.ttl(request.getTtlMillis());
+    Branch parent =
+        gateway
+            .views()
+            .branch(
+                BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
+    Layer point = closedAt(parent, request.getAt(), deadline);
+    if (parent.getMirror()) {
+      ForeignStamps.overtake(gateway, point.stamp(), deadline);
+    }
+    Branch fork =
+        Branch.newBuilder()
+            .setOwner(caller.user())
+            .setParent(parent.getId())
+            .setForkedAt(point.stamp())
+            .setSettledAt(parent.getMirror() ? Math.max(1, point.settledAt()) : point.stamp())
+            .build();
+    AtomicInteger tries = new AtomicInteger();
+    return update -> {
+      if (request.getAt() == 0 && !parent.getMirror() && point.stamp() < update.horizon()) {
+        throw UNAVAILABLE.because("the fork took longer than retention; try again");
+      }
+      update.doNotHurry();
+      Branch mortal = gateway.ages().expireIn(ttl, fork.toBuilder()).build();
+      return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
+    };
+  }
+
+  private static void check(ForkRequest request) {
+    if (request.getNamesCount() > FORKS_MAX) {
+      throw INVALID_ARGUMENT.because("one call may make 20,000 forks; make them in several");
+    }
+    Set<String> seen = new HashSet<>();
+    for (String name : request.getNamesList()) {
+      Names.check("branch", name);
+      if (!seen.add(name)) {
+        throw ALREADY_EXISTS.because("the name '" + name + "' is given twice");
+      }
+    }
+  }
+
+  /**
+   * The branch's own layer at a stamp, 0 for now, at or below which nothing can commit any more.
+   */
+  Layer closedAt(Branch branch, long stamp, Deadline deadline) {
+    Views views = gateway.views();
+    if (stamp == 0) {
+      return views.forkPoint(branch, deadline).top();
+    }
+    Layer asked = views.at(branch, stamp, deadline).top();
+    if (!branch.getMirror() && stamp > views.forkPoint(branch, deadline).stamp()) {
+      throw INVALID_ARGUMENT.because("stamp " + stamp + " lies in the future");
+    }
+    return asked;
+  }
+
+  private Receipt.Builder add(
+      Catalog.Update update, Branch fork, List<String> names, int conflicts) {
+    requireKept(update, fork.getParent(), fork.getForkedAt());
+    List<Integer> ids =
+        new Packing(update, gateway.lane().random(), gateway.clock().now())
+            .choose(fork.getParent(), names.size(), conflicts);
+    for (int i = 0; i < ids.size(); i++) {
+      Names.requireFree(update, names.get(i));
+      update.put(fork.toBuilder().setId(ids.get(i)).setName(names.get(i)));
+    }
+    return Receipt.newBuilder().addAllBranches(ids).setStamp(fork.getForkedAt());
+  }
+
+  /** Guards that the branch lives, and that nothing it showed at the stamp can have been pruned. */
+  static void requireKept(Catalog.Update update, int id, long stamp) {
+    Branch branch = update.branch(id);
+    if (branch == null || branch.getDeletedAt() != 0) {
+      throw NoBranch.anyMore();
+    }
+    boolean kept =
+        branch.getMirror()
+            ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
+            : stamp >= update.horizon() || Pins.hold(update, id, stamp);
+    if (!kept && stamp != branch.getForkedAt()) {
+      throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
+    }
+  }
+}

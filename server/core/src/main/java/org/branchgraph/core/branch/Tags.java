@@ -1,0 +1,182 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import com.google.common.primitives.Longs;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.api.Tag;
+import org.branchgraph.api.TagList;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Names for stamps. A tag is a pin, so its snapshot outlives retention. */
+record Tags(Gateway gateway) {
+  private static final Logger LOG = LoggerFactory.getLogger(Tags.class);
+  private static final Pattern STAMP = Pattern.compile("[0-9]+");
+
+  Tag create(Caller caller, Tag request, Deadline deadline) {
+    String name = request.getName();
+    Names.check("tag", name);
+    if (STAMP.matcher(name).matches() || asTime(name) != null) {
+      throw INVALID_ARGUMENT.because("'" + name + "' would be taken for a stamp or a time");
+    }
+    ClientChange change = gateway.change(request, deadline);
+    return reply(request, change.prepareAndMake(() -> prepare(caller, request, change)));
+  }
+
+  private ClientChange.Body prepare(Caller caller, Tag request, ClientChange change) {
+    String name = request.getName();
+    Branch branch = gateway.views().branch(request.getBranch(), change.deadline());
+    caller.requireWriterOf(branch);
+    long stamp = new Forks(gateway).closedAt(branch, request.getStamp(), change.deadline()).stamp();
+    Pin pin = Pins.tag(branch.getId(), stamp, caller.user());
+    return update -> {
+      change.requireUnchanged(update, branch);
+      Forks.requireKept(update, branch.getId(), stamp);
+      if (update.get(Table.PINS, key(branch, name)) != null) {
+        throw ALREADY_EXISTS.because(
+            "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));
+      }
+      update.put(Table.PINS, key(branch, name), pin);
+      return Receipt.newBuilder().setStamp(stamp);
+    };
+  }
+
+  Tag delete(Caller caller, Tag request, Deadline deadline) {
+    String name = request.getName();
+    ClientChange change = gateway.change(request, deadline);
+    Receipt receipt =
+        change.make(
+            update -> {
+              Branch branch =
+                  change.requireUnchanged(update, Names.require(update, request.getBranch()));
+              Pin pin = require(update, branch, name);
+              change.requireUnchanged(update, Table.PINS, key(branch, name));
+              requireMayDelete(caller, branch, pin);
+              update.remove(Table.PINS, key(branch, name));
+              return Receipt.newBuilder().setStamp(pin.getStamp());
+            });
+    String branch = gateway.catalog().view().nameOf(request.getBranch());
+    LOG.info("User '{}' deleted tag '{}' of branch '{}'", caller.user(), name, branch);
+    return reply(request, receipt);
+  }
+
+  private static void requireMayDelete(Caller caller, Branch branch, Pin tag) {
+    caller.requireWriterOf(branch);
+    boolean nobodys = tag.getTagger().isEmpty() && branch.getOwner().isEmpty();
+    if (!nobodys && !tag.getTagger().equals(caller.user())) {
+      caller.requireOwnerOf(branch);
+    }
+  }
+
+  private static Tag reply(Tag request, Receipt receipt) {
+    return request.toBuilder().clearRequestId().clearTicket().setStamp(receipt.getStamp()).build();
+  }
+
+  TagList list(String branchName, Deadline deadline) {
+    Branch branch = gateway.views().branch(branchName, deadline);
+    String prefix = key(branch, "");
+    TagList.Builder tags = TagList.newBuilder();
+    for (Map.Entry<String, Pin> pin :
+        gateway.catalog().view().rows(Table.PINS, prefix).entrySet()) {
+      tags.addTagsBuilder()
+          .setBranch(branch.getName())
+          .setName(pin.getKey().substring(prefix.length()))
+          .setStamp(pin.getValue().getStamp());
+    }
+    return tags.build();
+  }
+
+  Tag find(FindStampRequest request, Deadline deadline) {
+    Branch branch = gateway.views().branch(request.getBranch(), deadline);
+    String when = request.getWhen();
+    Tag.Builder found = Tag.newBuilder().setBranch(branch.getName());
+    Instant time = asTime(when);
+    if (time != null) {
+      return found.setStamp(stampAt(branch, time, deadline)).build();
+    } else if (!STAMP.matcher(when).matches()) {
+      Pin pin = require(gateway.catalog().view(), branch, when);
+      return found.setName(when).setStamp(pin.getStamp()).build();
+    }
+    Long stamp = Longs.tryParse(when);
+    if (stamp == null || stamp == 0) {
+      throw INVALID_ARGUMENT.because(when + " is no stamp: stamps are positive 64-bit numbers");
+    }
+    return found.setStamp(stamp).build();
+  }
+
+  /** A mirror has only its published stamps, so it gives the last one before the time. */
+  private long stampAt(Branch branch, Instant time, Deadline deadline) {
+    WallTimes times = new WallTimes(gateway.catalog().view());
+    if (time.isAfter(
+        Instant.ofEpochMilli(times.toUnixMillis(gateway.clock().now())).plusSeconds(1))) {
+      throw INVALID_ARGUMENT.because(time + " lies in the future");
+    } else if (time.isAfter(Instant.ofEpochMilli(Stamps.toUnixMillis(Stamps.SECOND)))) {
+      long stamp = Stamps.fromUnixMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
+      long found =
+          branch.getMirror()
+              ? branch.getPublishedList().stream()
+                  .mapToLong(Published::getStamp)
+                  .filter(published -> published <= stamp)
+                  .max()
+                  .orElse(0)
+              : times.stampAt(time);
+      if (found > 0) {
+        return branch.getMirror()
+            ? found
+            : new Moments(gateway.router()).stampAt(branch, found, deadline);
+      }
+    }
+    throw EXPIRED.because(
+        "'"
+            + branch.getName()
+            + "' keeps nothing from as early as "
+            + time
+            + "; use a later time, or a tag");
+  }
+
+  private static @Nullable Instant asTime(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException noTime) {
+      return null;
+    }
+  }
+
+  private static Pin require(CatalogView view, Branch branch, String name) {
+    Pin pin = view.get(Table.PINS, key(branch, name));
+    if (pin == null) {
+      throw NOT_FOUND.because(
+          "'%s' has no tag '%s'; give a tag, a stamp, or a time such as 2030-06-01T12:00:00Z"
+              .formatted(branch.getName(), name));
+    }
+    return pin;
+  }
+
+  private static String key(Branch branch, String name) {
+    return branch.getId() + Pins.TAG + name;
+  }
+}

@@ -1,0 +1,76 @@
+package org.branchgraph.core.catalog;
+
+import com.google.protobuf.MessageLite;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+
+/** One lane's access to the catalog. */
+public interface Catalog {
+  /** This node's copy, which may lag. Never waits. */
+  CatalogView view();
+
+  /** Whether this node has heard from the catalog within the last few seconds. Never waits. */
+  boolean isInReach();
+
+  /**
+   * Whether this node's copy may lack {@linkplain Update#doNotHurry unhurried} changes for long.
+   */
+  boolean isBehindOnPurpose();
+
+  /** Waits for a view with every update that was acknowledged before this call. */
+  CatalogView refresh(Deadline deadline);
+
+  /** As {@link #refresh}, but makes do with this node's copy if that takes too long. */
+  default CatalogView refreshIfReachable(Deadline deadline) {
+    try {
+      return refresh(deadline);
+    } catch (Failure unreachable) {
+      return view();
+    }
+  }
+
+  /**
+   * Changes the catalog serializably. The body runs on a current view, and again whenever something
+   * that it read has changed meanwhile; it must not wait. When this returns, {@link #view} holds
+   * the change. A transient failure means that the change was not made; {@code OUTCOME_UNKNOWN},
+   * that it may have been.
+   */
+  <T> T update(Deadline deadline, Function<Update, T> body);
+
+  /** An {@link #update} that has no result. */
+  default void change(Deadline deadline, Consumer<Update> body) {
+    update(
+        deadline,
+        update -> {
+          body.accept(update);
+          return Done.DONE;
+        });
+  }
+
+  /** A change in the making. Reads through it are guarded, and do not see its own writes. */
+  interface Update extends CatalogView {
+    <R extends MessageLite> void put(Table<R> table, String key, R row);
+
+    default void put(Branch.Builder branch) {
+      Branch before = branch(branch.getId());
+      branch.setCreatedIn(before == null ? version() : before.getCreatedIn());
+      put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
+    }
+
+    void remove(Table<?> table, String key);
+
+    /** The version in which the row was last written; 0 if there is none. */
+    long versionOf(Table<?> table, String key);
+
+    void raiseHorizon(long horizon);
+
+    /** Lets the change reach other nodes a few seconds late. Whoever needs it must refresh. */
+    void doNotHurry();
+
+    /** The same rows without guards, for choices that stay right if they have changed. */
+    CatalogView unguarded();
+  }
+}

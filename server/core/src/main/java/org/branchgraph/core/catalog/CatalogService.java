@@ -1,0 +1,242 @@
+package org.branchgraph.core.catalog;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's end of the catalog: its copy, and its member of the group if it has one. It lives on the
+ * control lane; other lanes use it through {@link #on}.
+ */
+public final class CatalogService {
+  private static final Method<CatalogQuestion, CatalogAnswer> SETTLE =
+      new Method<>("catalog.settle", CatalogQuestion.parser(), CatalogAnswer.parser());
+  private static final long FIRST_TRY_MILLIS = 1000;
+  private static final long REFRESH_MILLIS = 2000;
+
+  private final Rpc rpc;
+  private final Lane lane;
+  private final Store store;
+  private final Ledger copy;
+  private final LeaderFinder leaders;
+  private final Bulletin bulletin;
+  private final Feed feed;
+  private final Successions successions;
+  private final Batcher<Done, CatalogAnswer> refreshes;
+  private final List<Consumer<Delta>> watchers = new ArrayList<>();
+  private @Nullable CatalogMachine member;
+  private Promise<Done> nextLead = new Promise<>();
+
+  public CatalogService(Rpc rpc, Store store, List<String> seeds) {
+    this.rpc = rpc;
+    this.store = store;
+    lane = rpc.lane();
+    copy = new Ledger(store, KeyRange.NODE_GROUP);
+    leaders = new LeaderFinder(rpc, copy, seeds);
+    bulletin = new Bulletin(lane, copy);
+    feed = new Feed(rpc, copy, bulletin, this);
+    successions = new Successions(rpc, store, copy, this);
+    refreshes =
+        new Batcher<>(lane, asked -> askLeader(SETTLE, null, lane.deadline(REFRESH_MILLIS)));
+    rpc.serve(SETTLE, (slot, question) -> requireMember().settle(question));
+    rpc.serve(Feed.POLL_LEADER, (slot, question) -> requireMember().poll(question));
+    rpc.serve(LeaderFinder.WHO_LEADS, (slot, request) -> whoLeads());
+  }
+
+  public Catalog on(Lane user) {
+    return new LaneCatalog(user, lane, this);
+  }
+
+  /** Any thread may ask. Its version is 0 until this node has joined. */
+  public CatalogView view() {
+    return copy.current();
+  }
+
+  boolean isFed(long nanos) {
+    return feed.isFresh(nanos);
+  }
+
+  boolean isFeedBusy() {
+    return feed.isBusy();
+  }
+
+  Edition edition() {
+    return copy.current();
+  }
+
+  /** The watcher runs on the control lane whenever one of the tables changes. It must not wait. */
+  public void watch(List<Table<?>> tables, Runnable watcher) {
+    List<String> paths = tables.stream().map(table -> table.path("")).toList();
+    watchers.add(
+        delta -> {
+          if (delta.getBase() == 0 || paths.stream().anyMatch(path -> touches(delta, path))) {
+            watcher.run();
+          }
+        });
+  }
+
+  private static boolean touches(Delta delta, String path) {
+    return delta.getChangesList().stream().anyMatch(change -> change.getPath().startsWith(path));
+  }
+
+  public Successions successions() {
+    return successions;
+  }
+
+  public void startFeed() {
+    lane.start(feed::run);
+  }
+
+  /** Notes a node that belongs to the cluster, and can be asked for the leader. */
+  public void introduce(String node) {
+    leaders.hear(node);
+  }
+
+  public void adopt(Delta delta) {
+    if (delta.getVersion() > copy.current().version()) {
+      copy.apply(delta, new Batch());
+      bulletin.announce(delta);
+      watchers.forEach(watcher -> watcher.accept(delta));
+    }
+  }
+
+  public void openMember(Function<StateMachine, ReplicatedLog> opener) {
+    CatalogMachine opened = new CatalogMachine(lane, store, this::tookLead);
+    opened.start(opener);
+    member = opened;
+  }
+
+  public void forgetMember() {
+    if (member != null) {
+      member.follow(null);
+      member = null;
+    }
+  }
+
+  public @Nullable CatalogMachine member() {
+    return member;
+  }
+
+  public boolean isLeader() {
+    return member != null && member.term() > 0;
+  }
+
+  /** Waits until this node leads the catalog, which it may have stopped doing on return. */
+  public void awaitLead() {
+    if (!isLeader()) {
+      nextLead.await();
+    }
+  }
+
+  private void tookLead() {
+    Promise<Done> awaited = nextLead;
+    nextLead = new Promise<>();
+    awaited.complete(DONE);
+  }
+
+  public CatalogMachine requireMember() {
+    if (member == null) {
+      throw WRONG_REPLICA.because("node " + rpc.self() + " is no member of the catalog's group");
+    }
+    return member;
+  }
+
+  private CatalogLeader whoLeads() {
+    String leader = member == null ? leaders.hearsay() : member.leader();
+    return CatalogLeader.newBuilder()
+        .setNode(leader == null ? "" : leader)
+        .setTerm(member == null ? 0 : member.term())
+        .build();
+  }
+
+  void refresh(Deadline deadline) {
+    for (int tries = 0; ; tries++) {
+      try {
+        refreshes.submit(DONE).await(deadline, "the catalog");
+        return;
+      } catch (Failure failure) {
+        deadline.backOff(
+            tries, failure.kind() == UNAVAILABLE ? failure : LeaderFinder.unreachable());
+      }
+    }
+  }
+
+  /** Sends the amendment until there is a verdict, and returns whether it was applied. */
+  boolean amend(Amendment amendment, Deadline deadline) {
+    boolean inDoubt = false;
+    for (int tries = 0; ; tries++) {
+      try {
+        Deadline oneTry = deadline.within(FIRST_TRY_MILLIS << Math.min(tries, 5));
+        Verdict verdict = askLeader(SETTLE, amendment, oneTry).getVerdict();
+        if (verdict != Verdict.FORGOTTEN || !inDoubt) {
+          return verdict == Verdict.APPLIED;
+        }
+        break;
+      } catch (Failure failure) {
+        inDoubt |= failure.kind() == NO_REPLY;
+        deadline.backOff(tries, inDoubt ? unknown() : LeaderFinder.unreachable());
+      }
+    }
+    throw unknown();
+  }
+
+  private static Failure unknown() {
+    return OUTCOME_UNKNOWN.because(
+        "the catalog did not answer, and may or may not have made the change; look, or try again");
+  }
+
+  CatalogAnswer askLeader(
+      Method<CatalogQuestion, CatalogAnswer> method,
+      @Nullable Amendment amendment,
+      Deadline deadline) {
+    String leader = leaders.find(deadline);
+    try {
+      CatalogAnswer answer = ask(leader, method, amendment, deadline);
+      leaders.note(leader, true);
+      return answer;
+    } catch (Failure failure) {
+      leaders.note(leader, false);
+      throw failure;
+    }
+  }
+
+  CatalogAnswer ask(
+      String node,
+      Method<CatalogQuestion, CatalogAnswer> method,
+      @Nullable Amendment amendment,
+      Deadline deadline) {
+    CatalogQuestion.Builder question =
+        CatalogQuestion.newBuilder()
+            .setCluster(Figure.CLUSTER_ID.in(view()))
+            .setVersion(view().version());
+    if (amendment != null) {
+      question.setAmendment(amendment);
+    }
+    CatalogAnswer answer =
+        rpc.call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
+    adopt(answer.getDelta());
+    return answer;
+  }
+}

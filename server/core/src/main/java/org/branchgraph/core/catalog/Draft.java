@@ -1,0 +1,234 @@
+package org.branchgraph.core.catalog;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt32Value;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an update's body: it notes what was read, as guards, and what is to be written. */
+public final class Draft implements Catalog.Update {
+  /** Every node holds all rows, and each takes about 500 bytes. */
+  private static final long ROWS_MAX = Runtime.getRuntime().maxMemory() / 4096;
+
+  private final Edition base;
+
+  // Sorted, because neighbouring rows are found and stored faster one after the other.
+  private final Map<String, Guard> guards = new TreeMap<>();
+  private final Map<String, RowChange> changes = new TreeMap<>();
+
+  private boolean unhurried;
+
+  Draft(Edition base) {
+    this.base = base;
+  }
+
+  /** The first version of a new cluster's catalog. */
+  public static Delta first(Consumer<Catalog.Update> body) {
+    return whole(Edition.EMPTY, 1, body);
+  }
+
+  /** All of the catalog after an update that no group has agreed on. */
+  static Delta whole(Edition base, long version, Consumer<Catalog.Update> body) {
+    Draft draft = new Draft(base);
+    body.accept(draft);
+    List<RowChange> changes =
+        draft.changes.values().stream()
+            .map(change -> change.toBuilder().setVersion(version).build())
+            .toList();
+    return base.with(version, changes).whole();
+  }
+
+  /** The catalog that a whole delta describes. */
+  public static CatalogView viewOf(Delta whole) {
+    return Edition.EMPTY.with(whole.getVersion(), whole.getChangesList());
+  }
+
+  boolean changesNothing() {
+    return changes.isEmpty();
+  }
+
+  Amendment toAmendment(long id) {
+    return Amendment.newBuilder()
+        .setId(id)
+        .setBase(base.version())
+        .addAllGuards(guards.values())
+        .addAllChanges(
+            changes.values().stream()
+                .map(each -> each.toBuilder().setUnhurried(unhurried).build())
+                .toList())
+        .build();
+  }
+
+  private void guard(String path, boolean prefix) {
+    guards.computeIfAbsent(
+        prefix ? path + Character.MAX_VALUE : path,
+        unused ->
+            Guard.newBuilder()
+                .setPath(path)
+                .setPrefix(prefix)
+                .setRows(base.covered(path, prefix).size())
+                .build());
+  }
+
+  @Override
+  public <R extends MessageLite> void put(Table<R> table, String key, R row) {
+    if (table.equals(Table.BRANCHES) || table.equals(Table.PINS)) {
+      requireRoom(table.path(key));
+    }
+    if (table.equals(Table.BRANCHES)) {
+      rename(Integer.parseInt(key), liveName((Branch) row));
+    }
+    String path = table.path(key);
+    changes.put(path, RowChange.newBuilder().setPath(path).setValue(row.toByteString()).build());
+  }
+
+  /** The rows that users can multiply stop at the limit. Deletions and upkeep go on. */
+  private void requireRoom(String path) {
+    // Receipts have a limit of their own.
+    int rows = base.rowCount() - base.covered(Receipts.TABLE.path(""), true).size();
+    if (rows + changes.size() >= ROWS_MAX && base.covered(path, false).isEmpty()) {
+      throw INVALID_ARGUMENT.because(
+          "the catalog has its limit of %d rows for nodes with this heap. A branch takes two, a tag one, and a deleted branch one until a retention has passed; wait, delete some, or give the nodes larger heaps"
+              .formatted(ROWS_MAX));
+    }
+  }
+
+  @Override
+  public void remove(Table<?> table, String key) {
+    if (table.equals(Table.BRANCHES)) {
+      rename(Integer.parseInt(key), "");
+    }
+    String path = table.path(key);
+    changes.put(path, RowChange.newBuilder().setPath(path).build());
+  }
+
+  /** One update may hand a name from one branch to another, in either order. */
+  private void rename(int id, String name) {
+    String former = liveName(branch(id));
+    if (former.equals(name)) {
+      return;
+    }
+    if (!former.isEmpty() && !changes.containsKey(Table.NAMES.path(former))) {
+      remove(Table.NAMES, former);
+    }
+    if (!name.isEmpty()) {
+      guard(Table.NAMES.path(name), false);
+      put(Table.NAMES, name, UInt32Value.of(id));
+    }
+  }
+
+  private static String liveName(@Nullable Branch branch) {
+    return branch == null || branch.getDeletedAt() != 0 ? "" : branch.getName();
+  }
+
+  @Override
+  public long versionOf(Table<?> table, String key) {
+    guard(table.path(key), false);
+    return base.covered(table.path(key), false).stream().mapToLong(row -> row.version).sum();
+  }
+
+  @Override
+  public void raiseHorizon(long horizon) {
+    if (horizon > horizon()) {
+      Figure.HORIZON.set(this, horizon);
+    }
+  }
+
+  @Override
+  public void doNotHurry() {
+    unhurried = true;
+  }
+
+  @Override
+  public CatalogView unguarded() {
+    return base;
+  }
+
+  @Override
+  public long version() {
+    return base.version();
+  }
+
+  @Override
+  public <R extends MessageLite> @Nullable R get(Table<R> table, String key) {
+    guard(table.path(key), false);
+    return base.get(table, key);
+  }
+
+  @Override
+  public <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix) {
+    guard(table.path(prefix), true);
+    return base.rows(table, prefix);
+  }
+
+  @Override
+  public @Nullable Branch branch(int id) {
+    return get(Table.BRANCHES, Integer.toString(id));
+  }
+
+  @Override
+  public Stream<Branch> branchesAfter(String name) {
+    guard(Table.BRANCHES.path(""), true);
+    return base.branchesAfter(name);
+  }
+
+  @Override
+  public int countNames() {
+    guard(Table.NAMES.path(""), true);
+    return base.countNames();
+  }
+
+  @Override
+  public Stream<Branch> branches() {
+    guard(Table.BRANCHES.path(""), true);
+    return base.branches();
+  }
+
+  @Override
+  public Collection<Shard> shards() {
+    guard(Table.SHARDS.path(""), true);
+    return base.shards();
+  }
+
+  @Override
+  public int countBranches(int fromId, int toId) {
+    guard(Table.BRANCHES.path(""), true);
+    return base.countBranches(fromId, toId);
+  }
+
+  @Override
+  public @Nullable Shard shard(int id) {
+    return get(Table.SHARDS, Integer.toString(id));
+  }
+
+  @Override
+  public Shard shardAt(long position) {
+    Shard shard = base.shardAt(position);
+    shard(shard.getId());
+    return shard;
+  }
+
+  @Override
+  public @Nullable String clientAddress(String node) {
+    guard(Table.NODES.path(node), false);
+    return base.clientAddress(node);
+  }
+
+  @Override
+  public long retention() {
+    return base.retention();
+  }
+
+  @Override
+  public long horizon() {
+    return Figure.HORIZON.in(this);
+  }
+}

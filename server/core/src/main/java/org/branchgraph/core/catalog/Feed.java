@@ -1,0 +1,104 @@
+package org.branchgraph.core.catalog;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.List;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's copy up to date. The nodes form a tree in the order of their addresses: the first
+ * few poll the leader, and every other one polls the copy of a node before it.
+ */
+final class Feed {
+  static final Method<CatalogQuestion, CatalogAnswer> POLL_LEADER =
+      new Method<>("catalog.poll", CatalogQuestion.parser(), CatalogAnswer.parser());
+
+  private static final Method<CatalogQuestion, CatalogAnswer> POLL_COPY =
+      new Method<>("catalog.relay", CatalogQuestion.parser(), CatalogAnswer.parser());
+  private static final int FAN_OUT = 32;
+  private static final int RELAYS_TRIED = 3;
+  private static final long KEEP_PARENT_MILLIS = 30_000;
+  private static final long PAUSE_MILLIS = 200;
+
+  private final Rpc rpc;
+  private final Lane lane;
+  private final Ledger copy;
+  private final CatalogService service;
+  private final Bulletin bulletin;
+  private volatile Deadline freshUntil;
+  private volatile boolean busy;
+
+  Feed(Rpc rpc, Ledger copy, Bulletin bulletin, CatalogService service) {
+    this.rpc = rpc;
+    this.copy = copy;
+    this.bulletin = bulletin;
+    this.service = service;
+    lane = rpc.lane();
+    freshUntil = lane.deadline(0);
+    rpc.serve(POLL_COPY, (slot, question) -> relay(question));
+  }
+
+  /** Any lane may ask, with its own reading of the time. */
+  boolean isFresh(long nanos) {
+    return nanos < freshUntil.nanos();
+  }
+
+  /** Whether unhurried changes may be held back on their way here. Any lane may ask. */
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** A copy that is not fed itself sends its children elsewhere. */
+  private CatalogAnswer relay(CatalogQuestion question) {
+    if (!isFresh(lane.nanos())) {
+      throw UNAVAILABLE.because("node " + rpc.self() + " does not hear from the catalog");
+    }
+    copy.requireSameCluster(question);
+    CatalogAnswer answer = bulletin.poll(question);
+    return answer.toBuilder().setBusy(busy || answer.getBusy()).build();
+  }
+
+  void run() {
+    int failures = 0;
+    while (true) {
+      try {
+        follow(parent(failures));
+        failures = 0;
+      } catch (Failure failure) {
+        failures = (failures + 1) % (RELAYS_TRIED + 1);
+        lane.sleep(PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private void follow(@Nullable String parent) {
+    for (Deadline keep = lane.deadline(KEEP_PARENT_MILLIS); !keep.passed(); ) {
+      Deadline deadline = lane.deadline(Bulletin.POLL_MILLIS);
+      CatalogAnswer answer =
+          parent == null
+              ? service.askLeader(POLL_LEADER, null, deadline)
+              : service.ask(parent, POLL_COPY, null, deadline);
+      busy = answer.getBusy();
+      freshUntil = lane.deadline(Bulletin.POLL_MILLIS);
+    }
+  }
+
+  /** Null for the leader. */
+  private @Nullable String parent(int failures) {
+    List<String> nodes =
+        copy.current().rows(Table.NODES, "").values().stream()
+            .filter(node -> !node.getAbsent())
+            .map(NodeRow::getAddress)
+            .toList();
+    int place = nodes.indexOf(rpc.self());
+    if (place < FAN_OUT || failures == RELAYS_TRIED) {
+      return null;
+    }
+    return nodes.get(failures == 0 ? place / FAN_OUT - 1 : lane.random().nextInt(FAN_OUT));
+  }
+}

@@ -1,0 +1,30 @@
+package org.branchgraph.core.catalog;
+
+import com.google.protobuf.Int64Value;
+
+/** The single numbers that the catalog keeps. Their names are part of the stored format. */
+public enum Figure {
+  /** Random, and fixed when the cluster is founded. */
+  CLUSTER_ID,
+  RETENTION,
+  HORIZON,
+  /** From this stamp on, sweeps leave remains. Those of data formats 1 and 2 left none. */
+  REMAINS_SINCE,
+  LAST_SHARD_ID,
+  /** How many deleted branches have been purged. */
+  PURGES,
+  /** The catalog's version up to which {@link Receipts} may be gone. */
+  RECEIPTS_DISCARDED,
+  /** See {@link OldImports.Survey}. */
+  IMPORTS_KEPT;
+
+  /** 0 if it was never set. */
+  public long in(CatalogView view) {
+    Int64Value row = view.get(Table.FIGURES, name());
+    return row == null ? 0 : row.getValue();
+  }
+
+  public void set(Catalog.Update update, long value) {
+    update.put(Table.FIGURES, name(), Int64Value.of(value));
+  }
+}

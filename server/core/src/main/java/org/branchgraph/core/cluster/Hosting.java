@@ -1,0 +1,307 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+
+import com.google.protobuf.Empty;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.catalog.Draft;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and destroys this node's replicas, as the catalog says. It lives on the control lane. */
+final class Hosting {
+  static final Method<Empty, Empty> FLUSH =
+      new Method<>("cluster.flush", Empty.parser(), Empty.parser());
+
+  private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
+  private static final long RETRY_MILLIS = 500;
+
+  private final Lane lane;
+  private final String self;
+  private final Store store;
+  private final Replication replication;
+  private final CatalogService catalog;
+  private final IntFunction<Site> sites;
+  private final Tenancies tenancies;
+  private final Set<Integer> open = new HashSet<>();
+  private final Set<Integer> underRepair = new TreeSet<>();
+  private final Batcher<Done, Done> rounds;
+
+  /** Counts splits applied and revivals, whose groups must be flushed before they open. */
+  private long births;
+
+  private long birthsFlushed;
+  private boolean started;
+  private boolean unfinished;
+
+  Hosting(NodeParts parts, IntFunction<Site> sites) {
+    lane = parts.rpc().lane();
+    self = parts.rpc().self();
+    store = parts.store();
+    replication = parts.replication();
+    catalog = parts.catalog();
+    this.sites = sites;
+    tenancies = new Tenancies(store);
+    tenancies.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
+    rounds = new Batcher<>(lane, unused -> reconcile());
+    parts
+        .rpc()
+        .serve(
+            FLUSH,
+            (slot, request) -> {
+              flush(lane, store);
+              return request;
+            });
+    catalog.watch(List.of(Table.SHARDS, Table.CATALOG_GROUP, Changes.TABLE), this::reconcileSoon);
+  }
+
+  static void flush(Lane lane, Store store) {
+    lane.offload(
+            () -> {
+              store.flush();
+              return DONE;
+            })
+        .await();
+  }
+
+  /**
+   * Writes the first state of this founder's replicas. Until its copy has it, it may do so again.
+   */
+  void found(Delta charter) {
+    for (Shard group : Groups.all(Draft.viewOf(charter))) {
+      Member member = mine(group.getMembersList());
+      if (member != null) {
+        if (group.getId() == CatalogMachine.GROUP) {
+          CatalogMachine.found(store, charter, group);
+        } else {
+          Replica.found(
+              store, group, Charter.MAIN_ID, Records.header(Keys.ROOT, "Root", List.of()));
+        }
+        tenancies.add(group, member);
+      }
+    }
+    catalog.adopt(charter);
+    flush(lane, store);
+  }
+
+  void start() {
+    // A crash can fall between a split and the note of its child.
+    Replica.stored(store).forEach(this::noteBirth);
+    started = true;
+    rounds.submit(DONE).await();
+    lane.every(
+        RETRY_MILLIS,
+        () -> {
+          if (unfinished) {
+            reconcileSoon();
+          }
+        });
+  }
+
+  /**
+   * Called on the parent's lane, so the control lane hears of it before it can see the new range.
+   */
+  void born(Shard child) {
+    lane.execute(
+        () -> {
+          noteBirth(child);
+          reconcileSoon();
+        });
+  }
+
+  private void noteBirth(Shard child) {
+    Tenancy parent = tenancies.of(child.getParent());
+    if (parent != null && tenancies.of(child.getId()) == null) {
+      tenancies.add(child, parent.getMember());
+      births++;
+    }
+  }
+
+  @Nullable Member member(int group) {
+    Tenancy tenancy = tenancies.of(group);
+    return tenancy == null ? null : tenancy.getMember();
+  }
+
+  /** The groups whose replicas here gave up damaged state before the start, and still lack it. */
+  List<Integer> underRepair() {
+    underRepair.removeIf(group -> !store.hasDamageMark(group));
+    return List.copyOf(underRepair);
+  }
+
+  private void reconcileSoon() {
+    if (started) {
+      rounds.submit(DONE);
+    }
+  }
+
+  private Done reconcile() {
+    unfinished = true;
+    openAll();
+    CatalogView view = catalog.view();
+    boolean behind = false;
+    for (Tenancy tenancy : tenancies.all()) {
+      Shard row = Groups.get(view, tenancy.getGroup());
+      if (open.contains(tenancy.getGroup()) && row != null && isRevivedFrom(row, tenancy)) {
+        revive(tenancy, row);
+        behind = true;
+      } else if (open.contains(tenancy.getGroup()) && isUnwanted(view, tenancy)) {
+        destroy(tenancy);
+      } else if (open.contains(tenancy.getGroup())) {
+        behind |= !followSplits(view, tenancy);
+      }
+    }
+    for (Shard group : Groups.all(view)) {
+      Member wanted = wanted(view, group);
+      if (wanted != null && tenancies.of(group.getId()) == null && !Roster.isLost(view, wanted)) {
+        if (tenancies.isVacant(group)) {
+          tenancies.add(group, wanted);
+        } else {
+          behind = true;
+        }
+      }
+    }
+    openAll();
+    unfinished = behind;
+    return DONE;
+  }
+
+  private void openAll() {
+    List<Tenancy> closed =
+        tenancies.all().stream().filter(each -> !open.contains(each.getGroup())).toList();
+    if (birthsFlushed < births) {
+      birthsFlushed = births;
+      flush(lane, store);
+    }
+    Promise.awaitAll(closed.stream().map(this::open).toList());
+  }
+
+  private Promise<Done> open(Tenancy tenancy) {
+    int group = tenancy.getGroup();
+    Site site = sites.apply(group);
+    open.add(group);
+    return lane.on(
+        site.lane(),
+        () -> {
+          site.open(
+              group, machine -> replication.open(group, tenancy.getMember(), site.lane(), machine));
+          return DONE;
+        });
+  }
+
+  /** Once the group has other members again, an old disk's replica must not found it twice. */
+  private static boolean isRevivedFrom(Shard group, Tenancy tenancy) {
+    return group.getRevivedFrom().equals(tenancy.getMember())
+        && group.getMembersCount() == 1
+        && group.getMembers(0).getNode().equals(tenancy.getMember().getNode());
+  }
+
+  /** After a crash at any step, all are done again. */
+  private void revive(Tenancy tenancy, Shard group) {
+    applyWholeLog(group.getId());
+    flush(lane, store);
+    close(group.getId());
+    sites.apply(group.getId()).refound(group);
+    tenancies.handTo(tenancy, group.getMembers(0));
+    births++;
+    LOG.warn("Revived {} from this node's replica alone", Groups.name(group.getId()));
+  }
+
+  void applyWholeLog(int group) {
+    Site site = sites.apply(group);
+    lane.on(
+            site.lane(),
+            () -> {
+              replication.applyWholeLog(group, site.machine(group));
+              return DONE;
+            })
+        .await();
+  }
+
+  private void destroy(Tenancy tenancy) {
+    close(tenancy.getGroup());
+    tenancies.remove(tenancy);
+    LOG.info("Removed this node's replica of {}", Groups.name(tenancy.getGroup()));
+  }
+
+  /** Erases the replica's log, and leaves its state in the store. */
+  private void close(int group) {
+    Site site = sites.apply(group);
+    lane.on(
+            site.lane(),
+            () -> {
+              site.log(group).destroy().await();
+              site.forget(group);
+              return DONE;
+            })
+        .await();
+    open.remove(group);
+  }
+
+  /** Returns whether the replica has come as far with splits as the catalog. */
+  private boolean followSplits(CatalogView view, Tenancy tenancy) {
+    Shard row = Groups.get(view, tenancy.getGroup());
+    if (row == null || row.getTo() >= tenancy.getTo()) {
+      return true;
+    }
+    Site site = sites.apply(tenancy.getGroup());
+    long to =
+        lane.on(
+                site.lane(),
+                () -> {
+                  Shard range = site.range(tenancy.getGroup());
+                  return range == null ? tenancy.getTo() : range.getTo();
+                })
+            .await();
+    if (to < tenancy.getTo()) {
+      tenancies.shrink(tenancy, to);
+    }
+    return to <= row.getTo();
+  }
+
+  private boolean isUnwanted(CatalogView view, Tenancy tenancy) {
+    int id = tenancy.getGroup();
+    Shard group = Groups.get(view, id);
+    if (group != null) {
+      return !tenancy.getMember().equals(wanted(view, group));
+    }
+    // A child of a split is here before its row is.
+    return id <= Figure.LAST_SHARD_ID.in(view)
+        && view.rows(Changes.TABLE, "").values().stream().noneMatch(each -> each.getChild() == id);
+  }
+
+  private @Nullable Member wanted(CatalogView view, Shard group) {
+    return mine(Changes.running(group, Changes.of(view, group.getId())));
+  }
+
+  /** A node that lost its disk is listed twice until its old member has left. */
+  private @Nullable Member mine(List<Member> members) {
+    return members.stream()
+        .filter(member -> member.getNode().equals(self))
+        .max(Comparator.comparingInt(Member::getIncarnation))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,66 @@
+package org.branchgraph.core.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+
+/**
+ * Divides the store of a node that is not running into what it keeps and what it gives up. A
+ * replica with any damage loses its state and nothing else: its log stays, and so does its vote.
+ *
+ * @param whole all that is kept
+ * @param damaged the ranges of each group whose state is given up
+ */
+public record Salvage(List<KeyRange> whole, SortedMap<Integer, List<KeyRange>> damaged) {
+  /** Throws as the store does if it cannot read what the node knows of itself. */
+  public static Salvage of(Store store, Predicate<KeyRange> isWhole) {
+    Map<Integer, List<KeyRange>> groups = new TreeMap<>();
+    for (Tenancy tenancy : new NodeState(store).tenancies()) {
+      groups.put(tenancy.getGroup(), List.of(KeyRange.ofGroup(tenancy.getGroup())));
+    }
+    for (Shard shard : Replica.stored(store)) {
+      List<KeyRange> ranges = new ArrayList<>(KeyRange.ofRecords(shard.getFrom(), shard.getTo()));
+      ranges.add(KeyRange.ofGroup(shard.getId()));
+      groups.put(shard.getId(), ranges);
+    }
+    KeyRange own = KeyRange.ofGroup(KeyRange.NODE_GROUP);
+    store.forEachValue(own, value -> {});
+    Salvage salvage = new Salvage(new ArrayList<>(List.of(own)), new TreeMap<>());
+    groups.forEach(
+        (group, ranges) -> {
+          if (ranges.stream().allMatch(isWhole)) {
+            salvage.whole.addAll(ranges);
+          } else {
+            salvage.damaged.put(group, ranges);
+          }
+        });
+    return salvage;
+  }
+
+  /** Erases the damaged replicas' states, and leaves the marks that have them fetched again. */
+  public void applyTo(Store store) {
+    Batch batch = new Batch();
+    damaged.forEach(
+        (group, ranges) -> {
+          ranges.forEach(batch::clear);
+          batch.put(Column.META, KeyRange.damageMark(group), new byte[0]);
+        });
+    store.write(batch);
+    store.flush();
+  }
+
+  /** Whether any replica of the node still waits for the state that it gave up. */
+  public static boolean isUnderRepair(Store store) {
+    return new NodeState(store)
+        .tenancies().stream().anyMatch(tenancy -> store.hasDamageMark(tenancy.getGroup()));
+  }
+}

@@ -1,0 +1,85 @@
+package org.branchgraph.core.cluster;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which replica owns which positions of this node's store. They share it, so no replica may start
+ * on positions that another still holds, and what none holds any more is erased.
+ */
+final class Tenancies {
+  private final Store store;
+  private final SortedMap<Integer, Tenancy> byGroup = new TreeMap<>();
+
+  Tenancies(Store store) {
+    this.store = store;
+    new NodeState(store).tenancies().forEach(each -> byGroup.put(each.getGroup(), each));
+  }
+
+  List<Tenancy> all() {
+    return List.copyOf(byGroup.values());
+  }
+
+  @Nullable Tenancy of(int group) {
+    return byGroup.get(group);
+  }
+
+  boolean isVacant(Shard shard) {
+    return byGroup.values().stream()
+        .noneMatch(each -> each.getFrom() < shard.getTo() && shard.getFrom() < each.getTo());
+  }
+
+  void add(Shard shard, Member member) {
+    Tenancy.Builder tenancy = Tenancy.newBuilder().setGroup(shard.getId()).setMember(member);
+    put(tenancy.setFrom(shard.getFrom()).setTo(shard.getTo()).build(), new Batch());
+  }
+
+  /** After a split. The rest is erased unless the child is here: a snapshot can skip its birth. */
+  void shrink(Tenancy tenancy, long to) {
+    Batch batch = new Batch();
+    vacate(tenancy, to, batch);
+    put(tenancy.toBuilder().setTo(to).build(), batch);
+  }
+
+  void handTo(Tenancy tenancy, Member heir) {
+    put(tenancy.toBuilder().setMember(heir).build(), new Batch());
+  }
+
+  void remove(Tenancy tenancy) {
+    Batch batch = new Batch();
+    vacate(tenancy, tenancy.getFrom(), batch);
+    batch.clear(KeyRange.ofGroup(tenancy.getGroup()));
+    batch.delete(Column.META, NodeState.tenancyKey(tenancy.getGroup()));
+    store.write(batch);
+    byGroup.remove(tenancy.getGroup());
+  }
+
+  private void put(Tenancy tenancy, Batch batch) {
+    batch.put(Column.META, NodeState.tenancyKey(tenancy.getGroup()), tenancy.toByteArray());
+    store.write(batch);
+    byGroup.put(tenancy.getGroup(), tenancy);
+  }
+
+  private void vacate(Tenancy tenancy, long from, Batch batch) {
+    RangeSet<Long> vacated = TreeRangeSet.create(List.of(Range.closedOpen(from, tenancy.getTo())));
+    for (Tenancy other : byGroup.values()) {
+      if (other.getGroup() != tenancy.getGroup()) {
+        vacated.remove(Range.closedOpen(other.getFrom(), other.getTo()));
+      }
+    }
+    for (Range<Long> range : vacated.asRanges()) {
+      KeyRange.ofRecords(range.lowerEndpoint(), range.upperEndpoint()).forEach(batch::clear);
+    }
+  }
+}

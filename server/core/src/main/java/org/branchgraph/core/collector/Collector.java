@@ -1,0 +1,48 @@
+package org.branchgraph.core.collector;
+
+import java.util.List;
+import org.branchgraph.core.collector.fence.Gatekeeper;
+import org.branchgraph.core.collector.mark.Allowance;
+import org.branchgraph.core.collector.mark.MarkWorker;
+import org.branchgraph.core.collector.mark.ScanService;
+import org.branchgraph.core.collector.prune.Pruner;
+import org.branchgraph.core.collector.prune.Reclaimer;
+import org.branchgraph.core.collector.scan.CommitRate;
+import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.sweep.Deletions;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Sets up a node's part in collection. */
+public final class Collector {
+  private static final int REST_PER_SCAN = 11;
+
+  /** Less, since one node traces what all have scanned, and only as often as they finish. */
+  private static final int REST_PER_TRACE = 2;
+
+  private Collector() {}
+
+  /** Call before the lanes get any work, with one gate for each; the control lane's comes first. */
+  public static void install(List<Gatekeeper.Gate> gates, Store store) {
+    Gateway control = gates.getFirst().gateway();
+    CommitRate commits = new CommitRate();
+    // Apart, so that a long mark cannot hold up pruning.
+    Pace marking = new Pace(control.lane(), commits, REST_PER_SCAN);
+    Pace pruning = new Pace(control.lane(), commits, REST_PER_SCAN);
+    Pace tracing = new Pace(control.lane(), commits, REST_PER_TRACE);
+    Allowance scanMemory = new Allowance(Budget.scanBytes());
+    for (Gatekeeper.Gate gate : gates) {
+      commits.add(
+          gate.gateway().lane(),
+          () -> gate.replicas().all().stream().mapToLong(Replica::commitsApplied).sum());
+      new ScanService(gate.gateway(), gate.replicas(), store, marking, scanMemory).start();
+      new Pruner(gate.gateway(), gate.replicas(), store, pruning).start();
+      new Reclaimer(gate.gateway().lane(), gate.replicas(), store, commits).start();
+    }
+    new Gatekeeper(control, gates).start();
+    new MarkWorker(control, tracing, () -> Budget.of(control.catalog().view()).markBytes()).start();
+    Deletions.serve(control);
+    new Coordinator(control).start();
+  }
+}

@@ -1,0 +1,277 @@
+package org.branchgraph.core.collector;
+
+import static java.util.Objects.requireNonNull;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
+import org.branchgraph.api.Pass;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.mark.AllClear;
+import org.branchgraph.core.collector.mark.Mark;
+import org.branchgraph.core.collector.mark.Suspects;
+import org.branchgraph.core.collector.mark.WorkerState;
+import org.branchgraph.core.collector.sweep.Advice;
+import org.branchgraph.core.collector.sweep.Sweep;
+import org.branchgraph.core.collector.sweep.Youth;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/** One pass: a mark, then a sweep of each branch that it has suspects for. */
+final class PassRun {
+  private static final int ATTEMPTS = 4;
+  private static final int SWEEPS_AT_ONCE = 48;
+  private static final long CALL_MILLIS = 10_000;
+
+  /** How long a sweep waits for open transactions, until all of a pass's have waited so long. */
+  private static final long FENCE_MILLIS = 1500;
+
+  private static final long FENCE_MILLIS_IN_ALL = 30_000;
+
+  final Promise<Done> ended = new Promise<>();
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Fences fences;
+  private final Budget budget;
+  private final Pass.Builder pass = Pass.newBuilder();
+  private final Removals removals = new Removals();
+  private long beganNanos;
+  private long fenceMillis;
+  private long oldestSnapshot = Long.MAX_VALUE;
+  private long markBytes;
+  private @Nullable AllClear allClear;
+
+  PassRun(Gateway gateway, Fences fences, boolean dryRun) {
+    this.gateway = gateway;
+    this.fences = fences;
+    budget = Budget.of(gateway.catalog().view());
+    lane = gateway.lane();
+    pass.setDryRun(dryRun).setNode(gateway.rpc().self());
+  }
+
+  Pass status() {
+    if (pass.getPhase() != Pass.Phase.QUEUED && pass.getPhase() != Pass.Phase.DONE) {
+      pass.setSeconds(secondsSince(beganNanos));
+    }
+    return pass.clearRemovals().addAllRemovals(removals.largest()).build();
+  }
+
+  boolean isDryRun() {
+    return pass.getDryRun();
+  }
+
+  /** The horizon must stay below what the sweeps are reading. */
+  long oldestSnapshot() {
+    return oldestSnapshot;
+  }
+
+  /** What the mark took on all its workers, or at least would have. */
+  long markBytes() {
+    return markBytes;
+  }
+
+  /** What the last mark that counts has found, if it was that there is no garbage. */
+  @Nullable AllClear allClear() {
+    return allClear;
+  }
+
+  /** Starts again after a failure; what an earlier attempt removed stays removed. */
+  void run(long expectedMarkBytes, @Nullable AllClear earlier, Runnable prune) {
+    allClear = earlier;
+    beganNanos = lane.nanos();
+    markBytes = expectedMarkBytes;
+    pass.setStartedUnixMillis(Stamps.toUnixMillis(gateway.clock().now()));
+    Failure failure = lane.start(this::attempt).settle();
+    for (int attempts = 1; isWorthRepeating(failure) && attempts < ATTEMPTS; attempts++) {
+      lane.sleep(500L * attempts);
+      failure = lane.start(this::attempt).settle();
+    }
+    oldestSnapshot = Long.MAX_VALUE;
+    if (failure != null) {
+      pass.setProblem(failure.getMessage());
+    } else if (!isDryRun()) {
+      pass.setPhase(Pass.Phase.PRUNING);
+      lane.start(prune).settle();
+    }
+    pass.setSeconds(secondsSince(beganNanos)).setPhase(Pass.Phase.DONE);
+  }
+
+  private static boolean isWorthRepeating(@Nullable Failure failure) {
+    return failure != null && failure.kind() != INVALID_ARGUMENT;
+  }
+
+  private void attempt() {
+    pass.setPhase(Pass.Phase.SCANNING).clearDeferred();
+    if (!gateway.clock().isAgreed()) {
+      throw UNAVAILABLE.because("the nodes have not agreed on the time yet; try again");
+    }
+    // A copy that lacks a new fork would not know what that fork keeps.
+    CatalogView catalog = gateway.catalog().refresh(lane.deadline(CALL_MILLIS));
+    oldestSnapshot = gateway.clock().now();
+    ImportMigration.run(gateway);
+
+    if (Figure.REMAINS_SINCE.in(catalog) == 0) {
+      gateway
+          .catalog()
+          .change(
+              lane.deadline(CALL_MILLIS),
+              update -> Figure.REMAINS_SINCE.set(update, gateway.clock().now()));
+    }
+    long old = gateway.ages().ago(catalog.retention());
+    if (isDryRun()) {
+      dryRun(old, catalog);
+    } else if (allClear == null || !allClear.stands(gateway.catalog().view(), old)) {
+      allClear = null;
+      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepBytes(), Gate.oneAtATime(), pass);
+      markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, advice, terms));
+    }
+  }
+
+  /**
+   * What is not yet due takes a second mark, for which only what changes under it is young. Forks
+   * come and go, so a third finds what main has lost and only they still reach.
+   */
+  private void dryRun(long old, CatalogView catalog) {
+    DryRun run = new DryRun(gateway, pass);
+    markAndVisit(old, 0, pass, (branch, advice) -> run.list(branch, advice, true));
+    BiConsumer<Branch, Advice> notYetDue = (branch, advice) -> run.list(branch, advice, false);
+    Branch main = requireNonNull(catalog.branchNamed(Charter.MAIN));
+    long now = Math.max(latestStamp(main), gateway.clock().now());
+    markAndVisit(now, 0, Pass.newBuilder(), notYetDue);
+    if (catalog.branches().count() > 1) {
+      markAndVisit(now, main.getId(), Pass.newBuilder(), notYetDue);
+    }
+  }
+
+  /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
+  private void markAndVisit(
+      long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
+    for (long expectedBytes = markBytes; ; ) {
+      List<String> workers = chooseWorkers(expectedBytes);
+      try (Mark mark = new Mark(gateway, workers, old, alone)) {
+        long began = lane.nanos();
+        WorkerState state = mark.run(progress -> noteProgress(progress, report));
+        report.setWorkers(workers.size()).setMarkSeconds(secondsSince(began));
+        expectedBytes = state.getOverflowed() ? overflow(workers.size()) : state.getBytes();
+        markBytes = alone == 0 ? expectedBytes : markBytes;
+        if (!state.getOverflowed()) {
+          visitAll(mark, report, visitor);
+          allClear = isDryRun() ? allClear : mark.allClear();
+          return;
+        }
+      }
+    }
+  }
+
+  /** As few as will do, since links between workers cost messages: this node, and then any. */
+  private List<String> chooseWorkers(long bytes) {
+    long wanted = Math.ceilDiv(bytes + bytes / 4 + 1, budget.markBytes());
+    List<String> workers = new ArrayList<>(wanted > 1 ? fences.poll().answered() : List.of());
+    workers.remove(gateway.rpc().self());
+    Collections.shuffle(workers, lane.random());
+    workers.addFirst(gateway.rpc().self());
+    return workers.subList(0, (int) Math.min(wanted, workers.size()));
+  }
+
+  private long overflow(int workers) {
+    if (workers >= fences.poll().answered().size()) {
+      throw INVALID_ARGUMENT.because(
+          "the graph's links do not fit in the memory of the %d nodes that answer; %s"
+              .formatted(workers, "add nodes, or give them larger heaps"));
+    }
+    return workers * budget.markBytes() * 3 / 2;
+  }
+
+  private static void noteProgress(WorkerState state, Pass.Builder report) {
+    report.setPhase(state.getLoaded() ? Pass.Phase.MARKING : Pass.Phase.SCANNING);
+    report.setEntities(state.getEntities()).setLinks(state.getLinks());
+  }
+
+  /** One branch's trouble does not stop the others' sweeps. */
+  private void visitAll(Mark mark, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
+    report.setPhase(Pass.Phase.SWEEPING).clearBranches().clearBranchesSwept();
+    List<Failure> failures = new ArrayList<>();
+    for (Collection<Suspects> lot; !(lot = mark.nextSuspects()).isEmpty(); ) {
+      report.setBranches(report.getBranches() + lot.size());
+      oldestSnapshot = gateway.clock().now();
+      visitAll(mark, List.copyOf(lot), report, visitor, failures);
+    }
+    if (!failures.isEmpty()) {
+      throw UNAVAILABLE.because(
+          "%d branches were not swept: %s"
+              .formatted(failures.size(), failures.getFirst().getMessage()));
+    }
+  }
+
+  private void visitAll(
+      Mark mark,
+      List<Suspects> branches,
+      Pass.Builder report,
+      BiConsumer<Branch, Advice> visitor,
+      List<Failure> failures) {
+    Parallel.forEach(
+        lane,
+        branches,
+        SWEEPS_AT_ONCE,
+        suspects -> {
+          Branch branch = liveBranch(suspects.layer());
+          Advice advice = new MarkAdvice(mark, suspects);
+          Failure failure =
+              branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
+          if (failure != null && liveBranch(suspects.layer()) != null) {
+            failures.add(failure);
+          }
+          report.setBranchesSwept(report.getBranchesSwept() + 1);
+        });
+  }
+
+  private void sweep(Branch branch, Advice advice, Sweep.Terms terms) {
+    if (ImportMigration.isDue(gateway.catalog().view(), branch)) {
+      return; // It was forked or restored during this pass.
+    }
+    if (Youth.isAllYoung(gateway.catalog().view(), branch, terms.old())) {
+      return;
+    }
+    long before = latestStamp(branch);
+    LongUnaryOperator fence = stamp -> fence(branch.getId(), stamp);
+    new Sweep(gateway, branch, advice, fence, ids -> removals.add(branch, before, ids), terms)
+        .run();
+  }
+
+  private long latestStamp(Branch branch) {
+    return gateway.views().latest(branch, lane.deadline(CALL_MILLIS)).stamp();
+  }
+
+  private @Nullable Branch liveBranch(int id) {
+    Branch branch = gateway.catalog().view().branch(id);
+    return branch == null || branch.getDeletedAt() != 0 || branch.getMirror() ? null : branch;
+  }
+
+  private long fence(int branch, long stamp) {
+    long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? FENCE_MILLIS : 0;
+    long fenced = fences.fence(branch, stamp, lane.deadline(patience));
+    fenceMillis += fenced < stamp ? patience : 0;
+    return fenced;
+  }
+
+  private double secondsSince(long nanos) {
+    return (lane.nanos() - nanos) / 1e9;
+  }
+}

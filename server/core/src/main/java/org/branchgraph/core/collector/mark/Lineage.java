@@ -1,0 +1,102 @@
+package org.branchgraph.core.collector.mark;
+
+import static java.util.Comparator.comparingLong;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+
+/** The branches that are swept, and those that they inherit from, as a tree. Immutable. */
+final class Lineage {
+  private final Int2ObjectMap<Branch> branches = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<List<Branch>> forks = new Int2ObjectOpenHashMap<>();
+
+  private final int[] layers;
+
+  /** Unless {@code alone} is 0, all branches but that one count as deleted. */
+  static Lineage of(CatalogView catalog, int alone) {
+    return new Lineage(
+        catalog
+            .branches()
+            .map(
+                each ->
+                    alone == 0 || each.getId() == alone
+                        ? each
+                        : each.toBuilder().setDeletedAt(1).build())
+            .toList());
+  }
+
+  Lineage(Collection<Branch> all) {
+    Int2ObjectMap<Branch> byId = new Int2ObjectOpenHashMap<>();
+    all.forEach(branch -> byId.put(branch.getId(), branch));
+    for (Branch heir : all) {
+      Branch branch = isSwept(heir) ? heir : null;
+      while (branch != null && branches.put(branch.getId(), branch) == null) {
+        forks.computeIfAbsent(branch.getParent(), unused -> new ArrayList<>()).add(branch);
+        branch = byId.get(branch.getParent());
+      }
+    }
+    forks.values().forEach(siblings -> siblings.sort(comparingLong(Branch::getForkedAt)));
+    layers = branches.keySet().intStream().sorted().toArray();
+  }
+
+  /** The lowest layer that is not below this one, or 0. */
+  int firstLayerFrom(int layer) {
+    int found = Arrays.binarySearch(layers, layer);
+    int index = found < 0 ? -found - 1 : found;
+    return index < layers.length ? layers[index] : 0;
+  }
+
+  long createdIn(int layer) {
+    return branches.getOrDefault(layer, Branch.getDefaultInstance()).getCreatedIn();
+  }
+
+  boolean isLive(int layer) {
+    Branch branch = branches.get(layer);
+    return branch != null && branch.getDeletedAt() == 0;
+  }
+
+  boolean isSwept(int layer) {
+    Branch branch = branches.get(layer);
+    return branch != null && isSwept(branch);
+  }
+
+  private static boolean isSwept(Branch branch) {
+    return branch.getDeletedAt() == 0 && !branch.getMirror();
+  }
+
+  /** The layer below this one, or 0. */
+  int parent(int layer) {
+    Branch branch = branches.get(layer);
+    return branch == null ? 0 : branch.getParent();
+  }
+
+  boolean hasForks(int layer) {
+    return forks.containsKey(layer);
+  }
+
+  /** The layer's forks that were taken from one stamp, inclusive, to another, exclusive. */
+  List<Branch> forks(int layer, long from, long until) {
+    List<Branch> siblings = forks.getOrDefault(layer, List.of());
+    return siblings.subList(firstFrom(siblings, from), firstFrom(siblings, until));
+  }
+
+  private static int firstFrom(List<Branch> siblings, long stamp) {
+    int low = 0;
+    int high = siblings.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (siblings.get(middle).getForkedAt() < stamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,122 @@
+package org.branchgraph.core.collector.mark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.branchgraph.core.collector.scan.Walk.ID_OFFSET;
+
+import com.google.common.primitives.Longs;
+import java.util.HashMap;
+import java.util.Map;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/** What the replicas on one lane do for a mark. They read whatever the store has at the moment. */
+public final class ScanService {
+  private static final long TIDY_MILLIS = 20_000;
+
+  private final Gateway gateway;
+  private final Replicas replicas;
+  private final Store store;
+  private final Pace pace;
+  private final Allowance memory;
+  private final Map<Integer, ScanCache> caches = new HashMap<>();
+  private @Nullable Promise<Lineage> lineage;
+  private long lineageFor;
+  private Deadline idle;
+
+  public ScanService(Gateway gateway, Replicas replicas, Store store, Pace pace, Allowance memory) {
+    this.gateway = gateway;
+    this.replicas = replicas;
+    this.store = store;
+    this.pace = pace;
+    this.memory = memory;
+    idle = gateway.lane().deadline(0);
+  }
+
+  public void start() {
+    gateway.rpc().serve(MarkCalls.SCAN, (shard, request) -> scan(replicas.get(shard), request));
+    gateway.rpc().serve(MarkCalls.NAMES, (shard, request) -> names(replicas.get(shard), request));
+    gateway.lane().every(TIDY_MILLIS, this::tidy);
+  }
+
+  private ScanPage scan(Replica replica, ScanRequest request) {
+    idle = gateway.lane().deadline(TIDY_MILLIS);
+    Lineage branches = lineage(request.getPlan());
+    ScanCache cache = cache(replica, request.getPlan().getId());
+    EarlierScan earlier = cache.earlier();
+    replica.requireHolds(ScanRanges.start(request));
+    long end = Math.min(request.getTo(), replica.shard().getTo());
+    ShardScan scan = new ShardScan(store, branches, earlier, request, end);
+    ScanPage page =
+        pace.run(
+            gateway.lane(),
+            () -> {
+              try (scan) {
+                return scan.page();
+              }
+            });
+    cache.keep(scan.reusable());
+    return page;
+  }
+
+  /** Built once for each mark. */
+  private Lineage lineage(MarkPlan plan) {
+    CatalogView catalog = Mark.catalogFor(plan, gateway);
+    if (lineage == null || plan.getId() != lineageFor) {
+      lineage = gateway.lane().offload(() -> Lineage.of(catalog, plan.getAlone()));
+      lineageFor = plan.getId();
+    }
+    return lineage.await();
+  }
+
+  private ScanCache cache(Replica replica, long mark) {
+    ScanCache cache = caches.get(replica.id());
+    if (cache == null || cache.mark != mark) {
+      cache = new ScanCache(mark, gateway.lane(), replica, memory, cache);
+      caches.put(replica.id(), cache);
+    }
+    return cache;
+  }
+
+  private void tidy() {
+    if (idle.passed()) {
+      caches.values().forEach(ScanCache::forgetEarlier);
+      caches.values().stream().filter(cache -> !cache.isCurrent()).forEach(ScanCache::close);
+      caches.values().removeIf(cache -> !cache.isCurrent());
+    }
+  }
+
+  private Names names(Replica replica, NamesRequest request) {
+    int layer = request.getLayer();
+    request
+        .getEntitiesList()
+        .forEach(entity -> replica.requireHolds(Fingerprints.position(layer, entity)));
+    return pace.run(
+        gateway.lane(),
+        () -> {
+          Names.Builder names = Names.newBuilder();
+          request.getEntitiesList().forEach(entity -> name(layer, entity, names));
+          return names.build();
+        });
+  }
+
+  private void name(int layer, long entity, Names.Builder names) {
+    long position = Fingerprints.position(layer, entity);
+    try (Walk walk = new Walk(store.scan(Walk.range(Longs.toByteArray(position), position + 1)))) {
+      for (; walk.valid(); walk.skipEntity()) {
+        int length = Walk.textLength(walk.key(), ID_OFFSET);
+        if (Fingerprints.of(walk.key(), ID_OFFSET, length) == entity) {
+          names.addIds(new String(walk.key(), ID_OFFSET, length, UTF_8));
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.branchgraph.core.collector.prune;
+
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+
+/**
+ * The stamps at which a layer may be read: all from one on, and the held ones before it.
+ *
+ * @param sharedUntil what the layer had by then, others had too; -1 if there are none
+ * @param remainsSince earlier sweeps left no remains; 0 if that is not known yet
+ * @param judged a tombstone up to here, with no version under it, hides an inherited record
+ */
+record Needs(
+    long from,
+    LongSortedSet held,
+    long sharedUntil,
+    Relatives relatives,
+    long remainsSince,
+    long judged) {
+  Needs judgedUpTo(long stamp) {
+    return new Needs(from, held, sharedUntil, relatives, remainsSince, stamp);
+  }
+
+  /** Whether, held stamps aside, another branch may have what the layer had between the stamps. */
+  boolean isShared(long since, long sweptAt) {
+    return since <= sharedUntil || relatives.mayShare(since, sweptAt);
+  }
+
+  /** Whether the record of a sweep is all that tells its removals from a user's. */
+  boolean leftNoRemains(long sweptAt) {
+    return remainsSince == 0 || sweptAt <= remainsSince;
+  }
+
+  /** The first stamp at which a commit with this one can be read. */
+  long nextReadable(long stamp) {
+    LongSortedSet later = held.isEmpty() ? held : held.tailSet(stamp);
+    return later.isEmpty() ? from : Math.min(from, later.firstLong());
+  }
+
+  /** The last held stamp that sees a version which stood from its own until another, or 0. */
+  long holder(long stamp, long replacedAt) {
+    LongSortedSet holders = held.isEmpty() ? held : held.subSet(stamp, replacedAt);
+    return holders.isEmpty() ? 0 : holders.lastLong();
+  }
+}

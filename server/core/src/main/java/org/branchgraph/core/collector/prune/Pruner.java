@@ -1,0 +1,107 @@
+package org.branchgraph.core.collector.prune;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Horizon;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Has the shards that one lane leads follow the catalog's horizon, one shard at a time. */
+public final class Pruner {
+  private static final long CHECK_MILLIS = 1000;
+  private static final int REST_PER_WORK = 3;
+
+  /** A round walks every record of a busy entity, however few of them have changed. */
+  private static final long REST_MILLIS_MIN = 10_000;
+
+  /** Bounded, so that pruning keeps up with any load that it can keep up with at all. */
+  private static final long REST_MILLIS_MAX = 30_000;
+
+  private static final int REST_PER_FULL_SCAN = 20;
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Replicas replicas;
+  private final Store store;
+  private final Pace pace;
+  private final Map<Integer, HeldVersions> held = new HashMap<>();
+  private final Map<Integer, Backlog> backlogs = new HashMap<>();
+  private Deadline fullScanRest;
+
+  public Pruner(Gateway gateway, Replicas replicas, Store store, Pace pace) {
+    this.gateway = gateway;
+    this.replicas = replicas;
+    this.store = store;
+    this.pace = pace;
+    lane = gateway.lane();
+    fullScanRest = lane.deadline(0);
+  }
+
+  public void start() {
+    lane.every(CHECK_MILLIS, this::pruneAll);
+  }
+
+  private void pruneAll() {
+    CatalogView catalog = gateway.catalog().view();
+    List<Replica> due = replicas.all().stream().filter(each -> isDue(each, catalog)).toList();
+    List<Integer> led = replicas.all().stream().filter(Replica::isLeader).map(Replica::id).toList();
+    held.keySet().retainAll(led);
+    backlogs.keySet().retainAll(led);
+    if (due.isEmpty()) {
+      return;
+    }
+    long began = lane.nanos();
+    Holds holds = lane.offload(() -> new Holds(catalog)).await();
+    boolean mayScan = fullScanRest.passed();
+    long scanMillis = 0;
+    for (Replica replica : due) {
+      // It may have been deposed, or even removed, while the others were pruned.
+      if (!replica.isLeader() || !isWorthARound(replica) || !replica.isLeader()) {
+        continue;
+      }
+      long shardBegan = lane.nanos();
+      ShardPruning pruning =
+          new ShardPruning(
+              gateway,
+              replica,
+              store,
+              pace,
+              holds,
+              held.computeIfAbsent(replica.id(), unused -> new HeldVersions()));
+      // A shard that fails is taken up again, from where its log says that it stands.
+      lane.start(() -> pruning.run(mayScan)).settle();
+      scanMillis += pruning.scannedAll() ? millisSince(shardBegan) : 0;
+    }
+    if (scanMillis > 0) {
+      fullScanRest = lane.deadline(REST_PER_FULL_SCAN * scanMillis);
+    }
+    long least = Math.min(REST_MILLIS_MIN, catalog.retention() / Stamps.MILLISECOND);
+    lane.sleep(Math.clamp(REST_PER_WORK * millisSince(began), least, REST_MILLIS_MAX));
+  }
+
+  private boolean isDue(Replica replica, CatalogView catalog) {
+    Horizon horizon = replica.horizon();
+    long reached =
+        replica.shard().getBornAt() > catalog.horizon() ? horizon.getReads() : horizon.getPruned();
+    return replica.isLeader()
+        && (reached < catalog.horizon() || (horizon.getScanDue() && fullScanRest.passed()));
+  }
+
+  private boolean isWorthARound(Replica replica) {
+    long bytes = Reclaimer.bytesOf(replica, lane, store);
+    Backlog backlog = backlogs.computeIfAbsent(replica.id(), unused -> new Backlog(lane));
+    return backlog.isWorthARound(replica.commitsApplied(), bytes) || store.room().isLow();
+  }
+
+  private long millisSince(long nanos) {
+    return (lane.nanos() - nanos) / 1_000_000;
+  }
+}

@@ -1,0 +1,47 @@
+package org.branchgraph.core.collector.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.branchgraph.core.runtime.Lane;
+
+/**
+ * How many commits a second a node applies, which is what background work gives way to. Any lane
+ * may read the rates.
+ */
+public final class CommitRate {
+  private static final long SAMPLE_MILLIS = 500;
+
+  /** Halves a past peak in about ten seconds. */
+  private static final double FADING = 0.965;
+
+  private final List<Meter> meters = new ArrayList<>();
+
+  /** Call it before the lanes get any work. The count is asked for on its own lane. */
+  public void add(Lane lane, LongSupplier commitsApplied) {
+    Meter meter = new Meter();
+    meters.add(meter);
+    lane.every(SAMPLE_MILLIS, () -> meter.sample(commitsApplied.getAsLong()));
+  }
+
+  public long perSecond() {
+    return meters.stream().mapToLong(meter -> meter.perSecond).sum();
+  }
+
+  /** As {@link #perSecond}, but slow to fall: for work that cannot stop when a lull ends. */
+  public long lately() {
+    return meters.stream().mapToLong(meter -> meter.lately).sum();
+  }
+
+  private static final class Meter {
+    private long commits;
+    private volatile long perSecond;
+    private volatile long lately;
+
+    void sample(long count) {
+      perSecond = Math.max(0, count - commits) * 1000 / SAMPLE_MILLIS;
+      lately = Math.max(perSecond, (long) (lately * FADING));
+      commits = count;
+    }
+  }
+}

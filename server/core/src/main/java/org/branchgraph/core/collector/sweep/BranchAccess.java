@@ -1,0 +1,90 @@
+package org.branchgraph.core.collector.sweep;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.StagedCommit;
+import org.branchgraph.core.view.View;
+
+/** How a sweep reads and writes its branch. */
+record BranchAccess(Gateway gateway, Branch branch) {
+  private static final long CALL_MILLIS = 15_000;
+  private static final int WRITES_PER_MILLI = 10;
+
+  Lane lane() {
+    return gateway.lane();
+  }
+
+  String name() {
+    return branch.getName();
+  }
+
+  Reading reading() {
+    return new Reading(gateway);
+  }
+
+  View latest() {
+    return gateway.views().latest(branch, deadline(0));
+  }
+
+  /** Commits the records whatever else has happened, and returns the stamp. */
+  long write(List<Version> writes) {
+    return gateway
+        .transactions()
+        .run(
+            branch.getId(),
+            false,
+            deadline(writes.size()),
+            transaction -> {
+              writes.forEach(transaction::write);
+              return transaction.commit();
+            });
+  }
+
+  /**
+   * Commits what the function makes of a snapshot, again if one of those records changes meanwhile.
+   * Returns the stamp, or the snapshot's if there was nothing to write.
+   */
+  long rewrite(Function<View, List<Version>> change) {
+    Deadline deadline = deadline(0);
+    for (int tries = 0; ; tries++) {
+      View snapshot = latest();
+      List<Version> writes = change.apply(snapshot);
+      try {
+        return writes.isEmpty()
+            ? snapshot.stamp()
+            : commit(snapshot, Lists.transform(writes, each -> Spans.of(each.getKey())), writes);
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.CONFLICT) {
+          throw failure;
+        }
+        deadline.backOff(tries, failure);
+      }
+    }
+  }
+
+  /** Fails with {@code CONFLICT} if any of the spans has changed since the snapshot. */
+  long commit(View snapshot, List<Span> spans, List<Version> writes) {
+    return gateway
+        .transactions()
+        .commitIfUnchanged(
+            branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size()));
+  }
+
+  StagedCommit stage() {
+    return gateway.transactions().stage(branch.getId(), true);
+  }
+
+  private Deadline deadline(int writes) {
+    return lane().deadline(CALL_MILLIS + writes / WRITES_PER_MILLI);
+  }
+}

@@ -1,0 +1,100 @@
+package org.branchgraph.core.compare;
+
+import com.google.protobuf.UInt32Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.branchgraph.api.Revision;
+import org.branchgraph.api.Revisions;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.ActivityService;
+import org.branchgraph.core.shard.Authorships;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/** Adds to revisions who made them, from the journals of the shards that stamped them. */
+public final class Attribution {
+  /** The authors of commits that no shard has stamped, keyed by {@code stamp/layer}. */
+  private static final Table<UInt32Value> UNJOURNALED = new Table<>("author", UInt32Value.parser());
+
+  private static final int SHARDS_AT_ONCE = 16;
+  private static final long PATIENCE_MILLIS = 3000;
+
+  private final Gateway gateway;
+  private final CatalogView catalog;
+  private final Map<Long, Integer> authors = new HashMap<>();
+
+  Attribution(Gateway gateway) {
+    this.gateway = gateway;
+    catalog = gateway.catalog().view();
+  }
+
+  /** Notes who makes a commit that the catalog decides, and forgets those past retention. */
+  public static void record(Catalog.Update update, int layer, long stamp, int author) {
+    for (String key : List.copyOf(update.unguarded().rows(UNJOURNALED, "").keySet())) {
+      if (Long.parseLong(key, 0, key.indexOf('/'), 10) < update.unguarded().horizon()) {
+        update.remove(UNJOURNALED, key);
+      }
+    }
+    update.put(UNJOURNALED, stamp + "/" + layer, UInt32Value.of(author));
+  }
+
+  Revisions of(Revisions revisions, View view, Deadline deadline) {
+    Map<Integer, List<Long>> byIssuer =
+        revisions.getRevisionsList().stream()
+            .map(Revision::getStamp)
+            .collect(Collectors.groupingBy(stamp -> Stamps.issuerOf(stamp.intValue())));
+    Deadline patience = deadline.within(Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2));
+    List<Integer> shards =
+        catalog.shards().stream()
+            .map(Shard::getId)
+            .filter(id -> byIssuer.containsKey(Stamps.issuerOf(id)))
+            .toList();
+    Parallel.forEach(
+        gateway.lane(),
+        shards,
+        SHARDS_AT_ONCE,
+        id -> ask(id, byIssuer.getOrDefault(Stamps.issuerOf(id), List.of()), patience));
+
+    Map<Integer, String> users = Tokens.usersByAuthor(catalog);
+    Revisions.Builder named = revisions.toBuilder();
+    for (Revision.Builder revision : named.getRevisionsBuilderList()) {
+      revision.setAuthor(users.getOrDefault(authorOf(revision.getStamp(), view), ""));
+      revision.setFolded(revision.getStamp() < catalog.horizon());
+    }
+    return named.build();
+  }
+
+  private int authorOf(long stamp, View view) {
+    for (Layer layer : view.layers()) {
+      UInt32Value recorded = catalog.get(UNJOURNALED, stamp + "/" + layer.id());
+      if (recorded != null) {
+        return recorded.getValue();
+      }
+    }
+    return authors.getOrDefault(stamp, 0);
+  }
+
+  private void ask(int shard, List<Long> stamps, Deadline deadline) {
+    Authorships request = Authorships.newBuilder().addAllStamps(stamps).build();
+    try {
+      Authorships known =
+          gateway.router().leaderCall(shard, ActivityService.AUTHORS, request, deadline);
+      for (int i = 0; i < known.getStampsCount(); i++) {
+        authors.put(known.getStamps(i), known.getAuthors(i));
+      }
+    } catch (Failure unreachable) {
+      // The changes are worth having without their authors.
+    }
+  }
+}

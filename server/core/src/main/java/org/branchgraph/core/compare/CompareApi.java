@@ -1,0 +1,192 @@
+package org.branchgraph.core.compare;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import io.grpc.MethodDescriptor;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.DiffPage;
+import org.branchgraph.api.DigestPage;
+import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.PageRequest;
+import org.branchgraph.api.Range;
+import org.branchgraph.api.Revisions;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SnapshotList;
+import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** Serves the Compare calls on one lane. */
+public final class CompareApi {
+  private static final int LIMIT_DEFAULT = 10_000;
+  private static final int LIMIT_MAX = 50_000;
+
+  /** Answers one page, given the two views and the branch of the second. */
+  @FunctionalInterface
+  private interface Pager<R> {
+    R page(View from, View to, Branch branch, PageRequest request, Deadline deadline);
+  }
+
+  private final Api api;
+  private final Gateway gateway;
+  private final Snapshots snapshots;
+  private final Gate gate;
+
+  private CompareApi(Api api, Gateway gateway, Gate gate) {
+    this.api = api;
+    this.gateway = gateway;
+    this.gate = gate;
+    snapshots = new Snapshots(gateway);
+  }
+
+  /** The gate bounds the lane's long jobs. */
+  public static void register(Api api, Gateway gateway, Gate gate) {
+    new CompareApi(api, gateway, gate).register();
+  }
+
+  private void register() {
+    api.serve(CompareGrpc.getSnapshotsMethod(), Caller.Role.READER, this::snapshots);
+    api.serve(
+        CompareGrpc.getHistoryMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) ->
+            gate.pass(deadline, () -> metered(deadline, paid -> history(request, paid))));
+    PropTable table = new PropTable(gateway, snapshots);
+    api.serve(
+        CompareGrpc.getTableMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> gate.pass(deadline, () -> table.page(request, deadline)));
+    servePages(
+        CompareGrpc.getDiffMethod(),
+        (from, to, branch, request, deadline) ->
+            diff(selected(from, to, request, deadline), request));
+    servePages(
+        CompareGrpc.getDigestMethod(),
+        (from, to, branch, request, deadline) ->
+            digest(slice(from, to, request, deadline), request));
+    servePages(
+        CompareGrpc.getCheckGraphMethod(),
+        (from, to, branch, request, deadline) ->
+            new GraphCheck(gateway, from, to, branch)
+                .page(request.getRange(), limit(request), deadline));
+    servePages(
+        CompareGrpc.getCheckReplicasMethod(),
+        (from, to, branch, request, deadline) ->
+            new ReplicaCheck(gateway, snapshots, to.layers().getFirst(), branch)
+                .page(request.getRange(), deadline));
+  }
+
+  private <R> void servePages(MethodDescriptor<PageRequest, R> method, Pager<R> pager) {
+    api.serve(
+        method,
+        Caller.Role.READER,
+        (caller, request, deadline) ->
+            gate.pass(deadline, () -> metered(deadline, paid -> page(pager, request, paid))));
+  }
+
+  /** The call's reads draw on the heap's budget, so that few at once hold large records. */
+  private <R> R metered(Deadline deadline, Function<Deadline, R> call) {
+    try (Account account = gateway.heap().open()) {
+      return call.apply(deadline.chargedTo(account));
+    }
+  }
+
+  private <R> R page(Pager<R> pager, PageRequest request, Deadline deadline) {
+    int carried = request.getRange().getCarry().size();
+    if (carried != 0 && carried != Sum.BYTES) {
+      throw INVALID_ARGUMENT.because("pass a page's rest on unchanged");
+    }
+    List<Snapshot> read =
+        request.hasFrom() ? List.of(request.getFrom(), request.getTo()) : List.of(request.getTo());
+    // A mirror's stamps are another cluster's, and are kept as long as they are published.
+    read.stream().filter(snapshot -> !isOfMirror(snapshot)).forEach(each -> lease(each.getStamp()));
+    lease(request.getKeep());
+    return snapshots.reading(
+        read,
+        deadline,
+        catalog ->
+            pager.page(
+                request.hasFrom() ? Snapshots.view(catalog, request.getFrom()) : Delta.NOTHING,
+                Snapshots.view(catalog, request.getTo()),
+                Snapshots.branch(catalog, request.getTo().getBranch()),
+                request,
+                deadline));
+  }
+
+  /** Each page keeps its snapshots from pruning until the next, so a job may outlast retention. */
+  private void lease(long stamp) {
+    if (stamp > 0 && stamp >= gateway.catalog().view().horizon()) {
+      gateway.transactions().lease(stamp);
+    }
+  }
+
+  private boolean isOfMirror(Snapshot snapshot) {
+    Branch branch = gateway.catalog().view().branch(snapshot.getBranch());
+    return branch != null && branch.getMirror();
+  }
+
+  private SnapshotList snapshots(Caller caller, SnapshotsRequest request, Deadline deadline) {
+    List<Branch> branches = snapshots.match(request.getBranchesList(), true, deadline);
+    return SnapshotList.newBuilder()
+        .addAllSnapshots(
+            request.getAt() == 0
+                ? snapshots.latest(branches, deadline)
+                : snapshots.at(branches, request.getAt(), deadline))
+        .build();
+  }
+
+  private Revisions history(HistoryRequest request, Deadline deadline) {
+    History history = new History(gateway, request);
+    List<Branch> branch = List.of(gateway.views().branch(request.getBranch(), deadline));
+    Snapshot now = snapshots.latest(branch, deadline).getFirst().getSnapshot();
+    return snapshots.reading(
+        List.of(now), deadline, catalog -> history.of(Snapshots.view(catalog, now), deadline));
+  }
+
+  private Difference.Slice slice(View from, View to, PageRequest request, Deadline deadline) {
+    Span span = Ranges.span(request.getRange());
+    return new Difference(gateway, from, to).page(span, limit(request), deadline);
+  }
+
+  private Difference.Slice selected(View from, View to, PageRequest request, Deadline deadline) {
+    Lookups lookups = new Lookups(gateway);
+    return new Selector(
+            request.getOnly(),
+            List.of(lookups.source(from, deadline), lookups.source(to, deadline)))
+        .pick(slice(from, to, request, deadline));
+  }
+
+  private static DiffPage diff(Difference.Slice slice, PageRequest request) {
+    DiffPage.Builder page = DiffPage.newBuilder().addAllEntities(slice.entities());
+    slice.links().forEach(link -> page.addLinks(Difference.link(link)));
+    rest(slice, request).ifPresent(page::setRest);
+    return page.build();
+  }
+
+  private static DigestPage digest(Difference.Slice slice, PageRequest request) {
+    DigestPage.Builder page = Digests.of(slice);
+    rest(slice, request).ifPresent(page::setRest);
+    return page.build();
+  }
+
+  private static Optional<Range> rest(Difference.Slice slice, PageRequest request) {
+    return slice.resume().isEmpty()
+        ? Optional.empty()
+        : Optional.of(request.getRange().toBuilder().setFrom(slice.resume()).build());
+  }
+
+  private static int limit(PageRequest request) {
+    long limit = Integer.toUnsignedLong(request.getLimit());
+    return limit == 0 ? LIMIT_DEFAULT : (int) Math.min(limit, LIMIT_MAX);
+  }
+}

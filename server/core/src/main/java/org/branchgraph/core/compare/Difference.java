@@ -1,0 +1,161 @@
+package org.branchgraph.core.compare;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.LinkChange;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.SpanReader;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/** What differs between two views in users' terms: whole entities, and each link once. */
+public final class Difference {
+  /** The links are given by their outgoing records. An empty resume is the end. */
+  public record Slice(List<EntityChange> entities, List<Change> links, ByteString resume) {}
+
+  private static final int SLICE_BYTES = 8 << 20;
+
+  private final Gateway gateway;
+  private final View from;
+  private final View to;
+  private final Delta delta;
+
+  private final @Nullable Uncollected uncollected;
+
+  public Difference(Gateway gateway, View from, View to) {
+    this(gateway, from, to, null);
+  }
+
+  /** With a reader, between the views as that reads them. */
+  public Difference(Gateway gateway, View from, View to, @Nullable Uncollected uncollected) {
+    this.gateway = gateway;
+    this.from = from;
+    this.to = to;
+    this.uncollected = uncollected;
+    Delta live = new Delta(gateway, from, to, Part::isOwned);
+    delta = uncollected == null ? live : live.withRemains();
+  }
+
+  public Slice page(Span span, int limit, Deadline deadline) {
+    return of(delta.page(span, limit, deadline), deadline);
+  }
+
+  private Slice of(ChangePage changes, Deadline deadline) {
+    Map<String, List<Change>> bodies = new LinkedHashMap<>();
+    List<Change> links = new ArrayList<>();
+    for (Change change : changes.list()) {
+      if (change.part() == Part.OUT) {
+        Change link = uncollected == null ? change : uncollected.uncollect(change);
+        ByteString before = Nans.canonicalLink(link.before());
+        ByteString after = Nans.canonicalLink(link.after());
+        if (!Objects.equals(before, after)) {
+          links.add(new Change(change.key(), before, after));
+        }
+      } else if (change.part().isBody()) {
+        bodies.computeIfAbsent(Keys.entity(change.key()), id -> new ArrayList<>()).add(change);
+      }
+    }
+    ByteString resume = changes.resume();
+    if (Ranges.cutsEntity(resume) && Keys.part(resume).isBody()) {
+      // This page takes the whole entity, and the next starts after it.
+      String id = Keys.entity(resume);
+      bodies.put(id, List.of());
+      resume = Entities.body(id).getTo();
+    }
+    return slice(bodies, links, resume, deadline);
+  }
+
+  public static LinkChange link(Change change) {
+    LinkChange.Builder link = LinkChange.newBuilder();
+    if (change.before() != null) {
+      link.setBefore(Records.link(Records.of(change.key(), change.before())));
+    }
+    if (change.after() != null) {
+      link.setAfter(Records.link(Records.of(change.key(), change.after())));
+    }
+    return link.build();
+  }
+
+  /** Ends early if the entities are large: a small change brings all of its entity with it. */
+  private Slice slice(
+      Map<String, List<Change>> bodies, List<Change> links, ByteString resume, Deadline deadline) {
+    List<Span> unknown = new ArrayList<>();
+    bodies.forEach(
+        (id, changes) -> {
+          if (!isWhole(changes)) {
+            unknown.add(Entities.body(id));
+          }
+        });
+    SpanReader before = reader(from, unknown, deadline);
+    SpanReader after = reader(to, unknown, deadline);
+    List<EntityChange> entities = new ArrayList<>(bodies.size());
+    long bytes = 0;
+    for (Map.Entry<String, List<Change>> body : bodies.entrySet()) {
+      if (bytes >= SLICE_BYTES) {
+        ByteString end = Keys.header(body.getKey());
+        return new Slice(
+            entities,
+            links.stream().filter(link -> Spans.ORDER.compare(link.key(), end) < 0).toList(),
+            end);
+      }
+      List<Change> changes = body.getValue();
+      boolean whole = isWhole(changes);
+      EntityState was =
+          whole ? Entities.state(side(changes, Change::before)) : Entities.state(before);
+      EntityState is = whole ? Entities.state(side(changes, Change::after)) : Entities.state(after);
+      bytes += weight(was) + weight(is);
+      EntityChange change = Entities.change(body.getKey(), was, is);
+      if (change != null) {
+        entities.add(change);
+      }
+    }
+    return new Slice(entities, links, resume);
+  }
+
+  private SpanReader reader(View view, List<Span> spans, Deadline deadline) {
+    Lookups lookups = new Lookups(gateway);
+    Uncollected reader = uncollected;
+    return reader == null
+        ? lookups.reader(view, spans, deadline)
+        : lookups.reader(spans, some -> reader.read(view, some, 0, false, deadline));
+  }
+
+  /** A summary is small, but took long to read. */
+  private static int weight(@Nullable EntityState state) {
+    return state == null ? 0 : state.getSummarized() ? SLICE_BYTES : state.getSerializedSize();
+  }
+
+  /** An entity that is missing on one side has all its records among the changes. */
+  private boolean isWhole(List<Change> body) {
+    return !body.isEmpty()
+        && (uncollected == null || body.stream().noneMatch(Change::hasRemains))
+        && body.getFirst().part() == Part.HEADER
+        && (body.getFirst().before() == null || body.getFirst().after() == null);
+  }
+
+  private static List<Version> side(
+      List<Change> changes, Function<Change, @Nullable ByteString> side) {
+    List<Version> records = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      ByteString value = side.apply(change);
+      if (value != null) {
+        records.add(Records.of(change.key(), value));
+      }
+    }
+    return records;
+  }
+}

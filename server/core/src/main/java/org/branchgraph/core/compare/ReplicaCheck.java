@@ -1,0 +1,170 @@
+package org.branchgraph.core.compare;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.branchgraph.api.CheckPage;
+import org.branchgraph.api.Range;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.LayerPagesMessage;
+import org.branchgraph.core.shard.ScanLayerRequest;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.LayerReader;
+
+/** Reads one page of a layer, with its older versions and content, from every replica. */
+final class ReplicaCheck {
+  private static final long PATIENCE_MILLIS = 3000;
+
+  /** Of one record, the newest. A page cannot end inside a record, and must fit in memory. */
+  private static final int VERSIONS_MAX = 100_000;
+
+  /** What each node that answered holds, up to where all of them got. */
+  private record Copies(Map<String, Set<Version>> byNode, ByteString resume) {
+    Set<Version> disputed() {
+      Set<Version> disputed = new LinkedHashSet<>();
+      for (Set<Version> one : byNode.values()) {
+        byNode.values().forEach(other -> disputed.addAll(Sets.difference(one, other)));
+      }
+      return disputed;
+    }
+  }
+
+  private final Gateway gateway;
+  private final Snapshots snapshots;
+  private final Layer layer;
+  private final Branch branch;
+  private final CheckPage.Builder result = CheckPage.newBuilder();
+
+  ReplicaCheck(Gateway gateway, Snapshots snapshots, Layer layer, Branch branch) {
+    this.gateway = gateway;
+    this.snapshots = snapshots;
+    this.layer = layer;
+    this.branch = branch;
+  }
+
+  CheckPage page(Range range, Deadline deadline) {
+    Span span = Ranges.span(range);
+    Copies copies = read(span, layer.settledAt(), deadline);
+    Set<Version> disputed = copies.disputed();
+    if (!disputed.isEmpty()) {
+      // Pruning reaches the replicas at different times. After a barrier, all have caught up.
+      Copies again = read(span, snapshots.settle(List.of(branch), deadline), deadline);
+      disputed.retainAll(again.disputed());
+      copies = Spans.ORDER.compare(end(span, again), end(span, copies)) < 0 ? again : copies;
+    }
+    for (Version version : disputed) {
+      List<String> holders =
+          List.copyOf(Maps.filterValues(copies.byNode(), held -> held.contains(version)).keySet());
+      report(version, "differs between replicas; " + holders + " hold one version");
+    }
+    for (Version version : copies.byNode().values().iterator().next()) {
+      result.setRecords(result.getRecords() + 1);
+      if (version.hasValue()
+          && Keys.part(version.getKey()) == Part.CONTENT
+          && !Records.contentRef(version.getContent()).toByteString().equals(version.getValue())) {
+        report(version, "does not match its hash");
+      }
+    }
+    if (!copies.resume().isEmpty()) {
+      result.setRest(range.toBuilder().setFrom(copies.resume()));
+    }
+    return result.build();
+  }
+
+  private Copies read(Span span, long settledAt, Deadline deadline) {
+    ScanSpec spec = layer.spec(VERSIONS_MAX, true).setSettledAt(settledAt).setHistory(true).build();
+    ScanLayerRequest request = LayerReader.request(spec, List.of(span));
+    Map<String, Page> pages =
+        gateway
+            .router()
+            .routed(
+                deadline,
+                map -> ask(map.shardAt(Keys.position(layer.id(), span.getFrom())), request));
+    ByteString end =
+        pages.values().stream()
+            .map(page -> Spans.covered(span, page).getTo())
+            .min(Spans.ORDER)
+            .orElseThrow(() -> UNAVAILABLE.because("no replica answers; see `branchgraph status`"));
+    Span covered = Spans.between(span.getFrom(), end);
+    Map<String, Set<Version>> byNode = new LinkedHashMap<>();
+    pages.forEach(
+        (node, page) -> {
+          Set<Version> versions = new LinkedHashSet<>(Pages.versions(page));
+          versions.removeIf(version -> !Spans.contains(covered, version.getKey()));
+          byNode.put(node, versions);
+        });
+    return new Copies(byNode, end.equals(span.getTo()) ? ByteString.EMPTY : end);
+  }
+
+  private Map<String, Page> ask(Shard shard, ScanLayerRequest request) {
+    Map<String, Promise<Page>> asked = new TreeMap<>();
+    for (Member member : shard.getMembersList()) {
+      String node = member.getNode();
+      asked.put(node, gateway.lane().spawn(() -> ask(node, shard.getId(), request)));
+    }
+    Map<String, Page> pages = new LinkedHashMap<>();
+    asked.forEach(
+        (node, page) -> {
+          Failure failure = page.settle();
+          if (failure != null && failure.isTransient() && failure.kind() != WRONG_SHARD) {
+            result.addUnreachable(node);
+          } else {
+            pages.put(node, page.await());
+          }
+        });
+    return pages;
+  }
+
+  /** Waits for a replica that lags, but not for one that is silent. */
+  private Page ask(String node, int shard, ScanLayerRequest request) {
+    Deadline patience = gateway.lane().deadline(PATIENCE_MILLIS);
+    for (int tries = 0; ; tries++) {
+      Promise<LayerPagesMessage> reply =
+          gateway.rpc().call(node, shard, ShardCalls.SCAN, request, patience);
+      Failure failure = reply.settle();
+      if (failure == null || failure.kind() != WRONG_REPLICA) {
+        return Page.of(reply.await().getPages(0));
+      }
+      patience.backOff(tries, failure);
+    }
+  }
+
+  private static ByteString end(Span span, Copies copies) {
+    return copies.resume().isEmpty() ? span.getTo() : copies.resume();
+  }
+
+  private void report(Version version, String problem) {
+    result.addProblems(
+        "%s: the %s %s"
+            .formatted(
+                Snapshots.describe(branch, version.getStamp()),
+                GraphCheck.describe(version.getKey()),
+                problem));
+  }
+}

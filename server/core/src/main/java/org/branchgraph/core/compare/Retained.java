@@ -1,0 +1,77 @@
+package org.branchgraph.core.compare;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.view.Layer;
+
+/** Which stamps pruning has spared, according to one version of the catalog. */
+public final class Retained {
+  private final CatalogView catalog;
+  private final Supplier<Map<Integer, NavigableSet<Long>>> forkPoints;
+  private final Map<Integer, Set<Long>> pins = new HashMap<>();
+
+  /** Inside an update, this guards the horizon and the pins that it looks at. */
+  public Retained(CatalogView catalog) {
+    this.catalog = catalog;
+    CatalogView all = catalog instanceof Catalog.Update update ? update.unguarded() : catalog;
+    forkPoints = Suppliers.memoize(() -> findForkPoints(all));
+  }
+
+  public boolean holds(Branch branch, long stamp) {
+    if (branch.getParent() != 0 && stamp <= branch.getForkedAt()) {
+      Branch parent = catalog.branch(branch.getParent());
+      return parent != null && (stamp == branch.getForkedAt() || holds(parent, stamp));
+    }
+    boolean recent =
+        branch.getMirror()
+            ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
+            : stamp >= Math.max(catalog.horizon(), branch.getRestoredAt());
+    return recent || isPinned(branch, stamp);
+  }
+
+  /** By a pin or by a fork. */
+  public boolean isPinned(Branch branch, long stamp) {
+    return pinsOf(branch).contains(stamp) || forkPoints(branch).contains(stamp);
+  }
+
+  Set<Long> pinned(Branch branch) {
+    return Sets.union(pinsOf(branch), forkPoints(branch));
+  }
+
+  /** The stamps of the branch that live branches descend from. */
+  public NavigableSet<Long> forkPoints(Branch branch) {
+    return forkPoints.get().getOrDefault(branch.getId(), Collections.emptyNavigableSet());
+  }
+
+  private Set<Long> pinsOf(Branch branch) {
+    return pins.computeIfAbsent(
+        branch.getId(),
+        id ->
+            Pins.on(catalog, id).values().stream().map(Pin::getStamp).collect(Collectors.toSet()));
+  }
+
+  private static Map<Integer, NavigableSet<Long>> findForkPoints(CatalogView catalog) {
+    Map<Integer, NavigableSet<Long>> points = new HashMap<>();
+    for (Branch branch : catalog.branches().toList()) {
+      if (branch.getDeletedAt() == 0 && branch.getParent() != 0) {
+        for (Layer layer : Snapshots.inherited(catalog, branch).layers()) {
+          points.computeIfAbsent(layer.id(), id -> new TreeSet<>()).add(layer.stamp());
+        }
+      }
+    }
+    return points;
+  }
+}

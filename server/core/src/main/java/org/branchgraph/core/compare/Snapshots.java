@@ -1,0 +1,189 @@
+package org.branchgraph.core.compare;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.branchgraph.api.Glob;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the snapshots that long jobs read, and makes sure that they stay whole while read. */
+public final class Snapshots {
+  private static final int PATTERNS_MAX = 100_000;
+
+  private final Gateway gateway;
+  private @Nullable Retained retained;
+  private long retainedVersion;
+
+  public Snapshots(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** The branch with this id, even if deleted: its forks may need it. */
+  public static Branch branch(CatalogView catalog, int id) {
+    Branch branch = catalog.branch(id);
+    if (branch == null) {
+      throw NoBranch.anyMore();
+    }
+    return branch;
+  }
+
+  /**
+   * Without the layers that were still empty, and exempt from the horizon: see {@link #reading}.
+   */
+  public static View view(CatalogView catalog, Branch branch, long stamp) {
+    Branch readable = branch;
+    if (branch.getMirror() && branch.getPublishedCount() > 0) {
+      // A fork can outlive its stamp's place in the list. A later barrier serves as well.
+      Published pinned = branch.getPublishedList().getLast().toBuilder().setStamp(stamp).build();
+      readable = branch.toBuilder().addPublished(pinned).build();
+    }
+    return new View(
+        View.of(catalog, readable, stamp, true).layers().stream()
+            .filter(layer -> !layer.isUnborn())
+            .toList());
+  }
+
+  public static View view(CatalogView catalog, Snapshot snapshot) {
+    return view(catalog, branch(catalog, snapshot.getBranch()), snapshot.getStamp());
+  }
+
+  /** What the branch started as. */
+  public static View inherited(CatalogView catalog, Branch branch) {
+    return branch.getParent() == 0 ? Delta.NOTHING : view(catalog, branch, branch.getForkedAt());
+  }
+
+  public static Snapshot of(int branch, long stamp) {
+    return Snapshot.newBuilder().setBranch(branch).setStamp(stamp).build();
+  }
+
+  public static long lastPublished(Branch mirror) {
+    return mirror.getPublishedList().getLast().getStamp();
+  }
+
+  static String describe(Branch branch, long stamp) {
+    return (branch.getName().isEmpty() ? "layer " + branch.getId() : branch.getName())
+        + "@"
+        + stamp;
+  }
+
+  /**
+   * The live branches that the names and globs stand for, each once.
+   *
+   * @param mirrors whether a glob with no slash matches mirrors
+   */
+  public List<Branch> match(List<String> patterns, boolean mirrors, Deadline deadline) {
+    if (patterns.isEmpty() || patterns.size() > PATTERNS_MAX) {
+      throw INVALID_ARGUMENT.because("name from 1 to 100,000 branches, or use a glob such as '*'");
+    }
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    Map<Integer, Branch> found = new LinkedHashMap<>();
+    for (String pattern : patterns) {
+      Limits.checkName("branch name", pattern);
+      Branch exact = catalog.branchNamed(pattern);
+      Glob glob = new Glob(pattern);
+      List<Branch> matches =
+          exact != null
+              ? List.of(exact)
+              : catalog
+                  .branchesAfter("")
+                  .filter(branch -> mirrors || !branch.getMirror() || pattern.contains("/"))
+                  .filter(branch -> glob.matches(branch.getName()))
+                  .toList();
+      if (matches.isEmpty()) {
+        throw NoBranch.named(pattern);
+      }
+      matches.forEach(branch -> found.putIfAbsent(branch.getId(), branch));
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** One stamp for all but mirrors, with every commit acknowledged before the call. */
+  public List<NamedSnapshot> latest(List<Branch> branches, Deadline deadline) {
+    List<Branch> writable = branches.stream().filter(branch -> !branch.getMirror()).toList();
+    long stamp = writable.isEmpty() ? 0 : gateway.views().barrier(writable, deadline);
+    return branches.stream()
+        .map(branch -> named(branch, branch.getMirror() ? lastPublished(branch) : stamp))
+        .toList();
+  }
+
+  /** At a stamp that a user gave. */
+  public List<NamedSnapshot> at(List<Branch> branches, long stamp, Deadline deadline) {
+    branches.forEach(branch -> gateway.views().at(branch, stamp, deadline));
+    return branches.stream().map(branch -> named(branch, stamp)).toList();
+  }
+
+  /** A stamp by which a replica has applied all that the branches' shards have logged so far. */
+  public long settle(List<Branch> branches, Deadline deadline) {
+    return gateway.views().barrier(branches, deadline);
+  }
+
+  /**
+   * Runs work that reads the snapshots. The horizon only rises and a lost pin does not come back,
+   * so if they are still retained afterwards, pruning took nothing from under the work.
+   */
+  public <T> T reading(List<Snapshot> read, Deadline deadline, Function<CatalogView, T> work) {
+    CatalogView catalog = gateway.catalog().view();
+    if (firstLost(catalog, read) != null) {
+      catalog = requireRetained(read, deadline);
+    }
+    for (Snapshot snapshot : read) {
+      if (!branch(catalog, snapshot.getBranch()).getMirror()) {
+        gateway.views().requirePast(snapshot.getStamp());
+      }
+    }
+    T result = work.apply(catalog);
+    requireRetained(read, deadline);
+    return result;
+  }
+
+  private CatalogView requireRetained(List<Snapshot> read, Deadline deadline) {
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    Snapshot lost = firstLost(catalog, read);
+    if (lost != null) {
+      throw EXPIRED.because(
+          describe(branch(catalog, lost.getBranch()), lost.getStamp())
+              + " is past retention; a tag keeps a stamp for longer");
+    }
+    return catalog;
+  }
+
+  private @Nullable Snapshot firstLost(CatalogView catalog, List<Snapshot> read) {
+    if (retained == null || retainedVersion != catalog.version()) {
+      retained = new Retained(catalog);
+      retainedVersion = catalog.version();
+    }
+    for (Snapshot snapshot : read) {
+      Branch branch = catalog.branch(snapshot.getBranch());
+      if (branch == null || !retained.holds(branch, snapshot.getStamp())) {
+        return snapshot;
+      }
+    }
+    return null;
+  }
+
+  private NamedSnapshot named(Branch branch, long stamp) {
+    NamedSnapshot.Builder named =
+        NamedSnapshot.newBuilder().setName(branch.getName()).setSnapshot(of(branch.getId(), stamp));
+    for (Layer layer : view(gateway.catalog().view(), branch, stamp).layers()) {
+      if (layer.id() != branch.getId()) {
+        named.addAncestors(of(layer.id(), layer.stamp()));
+      }
+    }
+    return named.build();
+  }
+}

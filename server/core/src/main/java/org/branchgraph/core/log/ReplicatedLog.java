@@ -1,0 +1,72 @@
+package org.branchgraph.core.log;
+
+import java.util.List;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+
+/** One member's handle on its group's log. Use it on the member's lane. */
+public interface ReplicatedLog {
+  /** The most proposals that may be waiting to be applied. */
+  int PROPOSALS_IN_FLIGHT_MAX = 8;
+
+  /**
+   * Appends an entry of any size, if this member still leads in that term. A term's proposals take
+   * effect in order and without gaps. Between {@link StateMachine#lead} and the next {@link
+   * StateMachine#follow}, the entries applied are exactly those proposed; what is still outstanding
+   * at {@code follow} may or may not be applied later.
+   */
+  void propose(long term, byte[] entry);
+
+  /**
+   * Has every member apply the proposals so far as soon as it can. Otherwise all but the leader may
+   * trail by a quarter of a second, which spares them most of their wake-ups.
+   */
+  void spread();
+
+  /**
+   * Ends once a majority has confirmed, after this call, that this member still leads. It takes a
+   * round of messages and no disk. Fails with {@code WRONG_REPLICA} if the term ends first.
+   */
+  Promise<Done> confirmLead();
+
+  /**
+   * Lets the group rest, if this member leads and every voter has all its proposals. Its closed
+   * stamp and its ceiling then move on without entries. Anything else that the group has to do ends
+   * the rest. The machine is told at that very moment, and must then propose an entry that has
+   * both.
+   */
+  boolean rest(Runnable ended);
+
+  void endRest();
+
+  /** No entry that this member has yet to apply commits anything up to this stamp. */
+  long closedAtRest();
+
+  /** As an entry's ceiling: no successor of this member starts below it. */
+  long ceilingAtRest();
+
+  /** For a new leader: at or above the ceiling of any rest that no entry has followed. */
+  long votersCeiling();
+
+  /** The voters, as far as this member knows. */
+  List<Member> members();
+
+  /** On the leader, the voters that do not answer or are more than a moment behind. */
+  List<Member> lagging();
+
+  /** Catches the member up, then makes it a voter. Fails with a transient failure. */
+  Promise<Done> add(Member member);
+
+  /**
+   * As {@link #add}, but removes the leaving voter just before the promotion if it is down. Else
+   * the group would need three of four while one is gone, and could not afford to lose the new one.
+   */
+  Promise<Done> addInPlaceOf(Member member, Member leaving);
+
+  Promise<Done> remove(Member member);
+
+  Promise<Done> transferLeadership(Member member);
+
+  /** Stops this member and erases its log. The machine gets no further calls. */
+  Promise<Done> destroy();
+}

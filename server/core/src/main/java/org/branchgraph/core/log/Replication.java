@@ -1,0 +1,24 @@
+package org.branchgraph.core.log;
+
+import org.branchgraph.core.runtime.Lane;
+
+/** A node's replicated logs. Thread-safe. */
+public interface Replication {
+  /** The index at which a new group's log starts, so that later members must take a snapshot. */
+  long FOUNDING_INDEX = 10;
+
+  /**
+   * Starts this node's member of a group; the machine is then driven on the given lane, from which
+   * this is called. If the node has no log for the group, then a machine at {@link #FOUNDING_INDEX}
+   * (its state already flushed) founds the group with its {@link StateMachine#founders}, and one at
+   * index 0 waits to be added and sent a snapshot. A machine at the start of a later {@linkplain
+   * Epochs epoch} founds the group too.
+   */
+  ReplicatedLog open(int group, Member self, Lane lane, StateMachine machine);
+
+  /**
+   * For a group that has lost its majority for good: stops this node's member, and applies the rest
+   * of its log, since the lost members may have committed that. Waits, on the member's lane.
+   */
+  void applyWholeLog(int group, StateMachine machine);
+}

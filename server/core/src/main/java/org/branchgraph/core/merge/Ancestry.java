@@ -1,0 +1,178 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.sync.Markers;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/**
+ * Reads what a snapshot holds of each branch, on whichever cluster, as one stamp for each. A
+ * branch's commits form a line, so that names all of its ancestors: those that it descends from,
+ * and those that markers record.
+ */
+record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
+  /** What a layer has above a stamp. */
+  record Stretch(Branch branch, Layer layer, long since) {}
+
+  Descents descents() {
+    return new Descents(gateway.catalog().view());
+  }
+
+  /** The commit at which the side came to hold just this stamp of the branch; else 0. */
+  long markedAt(Side side, int branch, long stamp) {
+    Descents descents = descents();
+    GlobalSnapshot merged = descents.name(branch, stamp);
+    return markers(side, List.of(GlobalBranch.of(merged))).stream()
+        .filter(marker -> Markers.read(marker, descents).equals(merged))
+        .mapToLong(Version::getStamp)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** What the view, which the side reads, holds of at least these branches and its ancestors. */
+  Map<GlobalBranch, Long> held(View view, Side side, Collection<GlobalBranch> branches) {
+    Descents descents = descents();
+    Map<GlobalBranch, Long> held = descents.held(view);
+    for (Version marker : markers(side, branches)) {
+      GlobalSnapshot merged = Markers.read(marker, descents);
+      held.merge(GlobalBranch.of(merged), merged.getStamp(), Math::max);
+    }
+    return held;
+  }
+
+  Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
+    return held(view, Side.of(gateway, view, deadline), branches);
+  }
+
+  private static List<Version> markers(Side side, Collection<GlobalBranch> branches) {
+    Stream<Span> named = branches.stream().map(branch -> Spans.of(Markers.key(branch)));
+    return side.read(Stream.concat(Stream.of(Markers.LOCAL), named).toList()).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The view's ancestors, and what was merged into them above the stamps that are held. */
+  Map<GlobalBranch, Long> beyond(View view, Map<GlobalBranch, Long> held) {
+    List<Version> records = new ArrayList<>();
+    for (Stretch stretch : stretches(view, held)) {
+      Side newer =
+          (spans, limit, content) -> {
+            ScanSpec spec = stretch.layer().spec(limit, content).setSince(stretch.since()).build();
+            return gateway.reader().layers().scan(spec, spans, deadline.get());
+          };
+      newer.forEach(List.of(Markers.ALL), false, records::addAll);
+    }
+    Descents descents = descents();
+    Map<GlobalBranch, Long> ancestors = descents.held(view);
+    Set<GlobalBranch> merged = new LinkedHashSet<>();
+    records.stream()
+        .filter(record -> record.hasValue() && Markers.isMarker(record.getKey()))
+        .forEach(marker -> merged.add(GlobalBranch.of(Markers.read(marker, descents))));
+    // A copy may stand on a later stamp of its parent than it was forked at, and undo its markers.
+    return merged.isEmpty()
+        ? ancestors
+        : Maps.filterKeys(
+            held(view, merged), each -> merged.contains(each) || ancestors.containsKey(each));
+  }
+
+  /** The parts of the view's layers that lie above the stamps that are held. */
+  List<Stretch> stretches(View view, Map<GlobalBranch, Long> held) {
+    CatalogView catalog = gateway.catalog().view();
+    Descents descents = new Descents(catalog);
+    List<Stretch> stretches = new ArrayList<>();
+    for (Layer layer : view.layers()) {
+      Branch branch = Snapshots.branch(catalog, layer.id());
+      long since = 0;
+      for (GlobalSnapshot end : descents.own(branch, layer.stamp())) {
+        since =
+            Math.max(since, Math.min(end.getStamp(), held.getOrDefault(GlobalBranch.of(end), 0L)));
+      }
+      if (since < layer.stamp()) {
+        stretches.add(new Stretch(branch, layer, since));
+      }
+      if (since > branch.getForkedAt()) {
+        break;
+      }
+    }
+    return stretches;
+  }
+
+  /** Whether the view has a commit above the stamps that are held, even one that it undid. */
+  boolean addsCommits(View view, Map<GlobalBranch, Long> held) {
+    return unheld(view, held).stream().anyMatch(this::hasCommit);
+  }
+
+  /**
+   * Where the view has its commits that are not held. Together with its ancestors' they form one
+   * line, and keep their stamps in every copy, whichever layers that has put them in.
+   */
+  List<Stretch> unheld(View view, Map<GlobalBranch, Long> held) {
+    CatalogView catalog = gateway.catalog().view();
+    Descents descents = new Descents(catalog);
+    Map<GlobalBranch, Long> line = descents.held(view);
+    long since = 0;
+    long start = 0;
+    for (var end : line.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+      long reached = Math.min(end.getValue(), held.getOrDefault(end.getKey(), 0L));
+      since = reached > start ? reached : since;
+      start = end.getValue();
+    }
+    List<Stretch> stretches = new ArrayList<>();
+    for (Layer layer : view.layers()) {
+      Branch branch = Snapshots.branch(catalog, layer.id());
+      // A copy may stand on a later stamp of its parent than it was forked at.
+      long until = 0;
+      for (GlobalSnapshot end : descents.own(branch, layer.stamp())) {
+        until =
+            Math.max(until, Math.min(end.getStamp(), line.getOrDefault(GlobalBranch.of(end), 0L)));
+      }
+      if (since < until) {
+        stretches.add(
+            new Stretch(branch, new Layer(layer.id(), until, layer.settledAt(), true), since));
+      }
+    }
+    return stretches;
+  }
+
+  /** Sweeps do not count. */
+  boolean hasCommit(Stretch stretch) {
+    for (Span span = Spans.all(); span != null; ) {
+      ScanSpec.Builder spec = stretch.layer().spec(0, false).setSince(stretch.since());
+      Page page = Delta.history(gateway, spec, span, deadline.get());
+      if (Pages.versions(page).stream()
+          .anyMatch(
+              each ->
+                  Keys.part(each.getKey()).isMerged()
+                      && Remains.writtenAt(each) > stretch.since())) {
+        return true;
+      }
+      span = Spans.after(span, page);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,156 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.graph.Records;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a merge's bases as one graph. Where they disagree it has a value that equals no other, so
+ * both sides count as having changed it, and it is a conflict unless they agree.
+ *
+ * @param lackMarks a base is from before an upgrade kept its imports, as each side has since
+ */
+record Bases(List<Side> all, boolean lackMarks) {
+  /** Half of a surrogate pair, which no stored text can be. */
+  static final String UNCLEAR_TEXT = String.valueOf(Character.MIN_HIGH_SURROGATE);
+
+  static final Value UNCLEAR_VALUE = Value.newBuilder().setText(UNCLEAR_TEXT).build();
+
+  /** Neither a hash nor a link's props. */
+  static final ByteString UNCLEAR_BYTES = ByteString.fromHex("ff");
+
+  /** A flag has no third value, so this stands for it, under the name that no prop can have. */
+  static final Prop UNCLEAR_KEPT = Prop.newBuilder().setValue(UNCLEAR_VALUE).build();
+
+  /** Whether a side has changed an entity that is in the base. */
+  boolean isChanged(@Nullable EntityState inBase, @Nullable EntityState now) {
+    return !Objects.equals(inBase, now)
+        && !(lackMarks
+            && inBase != null
+            && Objects.equals(inBase.toBuilder().setKept(true).build(), now));
+  }
+
+  /** Whether the bases disagree on any part of the entity. */
+  static boolean differ(EntityState joint) {
+    return joint.getType().equals(UNCLEAR_TEXT)
+        || joint.getContentHash().equals(UNCLEAR_BYTES)
+        || joint.getPropsList().stream().anyMatch(prop -> prop.getValue().equals(UNCLEAR_VALUE));
+  }
+
+  /** Those of the entities that exist in none. */
+  Set<String> missing(Collection<String> ids) {
+    Set<String> missing = new LinkedHashSet<>(ids);
+    all.forEach(base -> missing.retainAll(new LinkedHashSet<>(base.missing(missing))));
+    return missing;
+  }
+
+  List<@Nullable EntityState> states(List<String> ids) {
+    return Lists.transform(statesInEach(ids), Bases::jointState);
+  }
+
+  List<@Nullable ByteString> links(List<ByteString> keys) {
+    return Lists.transform(linksInEach(keys), Bases::jointLink);
+  }
+
+  /**
+   * Turns the source's changes since one of the bases into changes since all. Each is given only
+   * for the first base that differs from the source there.
+   */
+  Difference.Slice sinceAll(int base, Difference.Slice changes) {
+    if (all.size() == 1) {
+      return changes;
+    }
+    List<EntityChange> entities = new ArrayList<>();
+    var states = statesInEach(Lists.transform(changes.entities(), EntityChange::getId)).iterator();
+    for (EntityChange change : changes.entities()) {
+      List<@Nullable EntityState> before = states.next();
+      EntityState after = change.hasAfter() ? change.getAfter() : null;
+      if (Collections.frequency(before.subList(0, base), after) == base) {
+        EntityChange joint = Entities.change(change.getId(), jointState(before), after);
+        entities.add(Objects.requireNonNullElse(joint, change));
+      }
+    }
+    List<Change> links = new ArrayList<>();
+    var values = linksInEach(Lists.transform(changes.links(), Change::key)).iterator();
+    for (Change change : changes.links()) {
+      List<@Nullable ByteString> before = values.next();
+      if (Collections.frequency(before.subList(0, base), change.after()) == base) {
+        links.add(new Change(change.key(), jointLink(before), change.after()));
+      }
+    }
+    return new Difference.Slice(entities, links, changes.resume());
+  }
+
+  private List<List<@Nullable EntityState>> statesInEach(List<String> ids) {
+    return inEach(ids.size(), base -> base.states(ids));
+  }
+
+  private List<List<@Nullable ByteString>> linksInEach(List<ByteString> keys) {
+    return inEach(keys.size(), base -> base.values(keys));
+  }
+
+  /** For each of the things that are read, what each base has. */
+  private <T> List<List<@Nullable T>> inEach(int count, Function<Side, List<@Nullable T>> read) {
+    List<List<@Nullable T>> byBase = all.stream().map(read).toList();
+    return IntStream.range(0, count)
+        .<List<@Nullable T>>mapToObj(i -> Lists.transform(byBase, found -> found.get(i)))
+        .toList();
+  }
+
+  private static @Nullable ByteString jointLink(List<@Nullable ByteString> values) {
+    return agree(values) ? values.getFirst() : UNCLEAR_BYTES;
+  }
+
+  private static @Nullable EntityState jointState(List<@Nullable EntityState> states) {
+    if (agree(states)) {
+      return states.getFirst();
+    }
+    List<EntityState> each = new ArrayList<>();
+    for (EntityState state : states) {
+      each.add(state == null ? EntityState.newBuilder().setType(UNCLEAR_TEXT).build() : state);
+    }
+    EntityState.Builder joint = each.getFirst().toBuilder().clearProps();
+    if (!agree(Lists.transform(each, EntityState::getKept))) {
+      joint.addProps(UNCLEAR_KEPT);
+    }
+    if (!agree(Lists.transform(each, EntityState::getType))) {
+      joint.setType(UNCLEAR_TEXT);
+    }
+    if (!agree(Lists.transform(each, EntityState::getContentHash))) {
+      joint.setContentHash(UNCLEAR_BYTES);
+    }
+    List<Map<String, Value>> props =
+        each.stream().map(state -> Records.byName(state.getPropsList())).toList();
+    for (String name : props.stream().flatMap(some -> some.keySet().stream()).distinct().toList()) {
+      List<Value> values =
+          Lists.transform(props, some -> some.getOrDefault(name, Value.getDefaultInstance()));
+      joint
+          .addPropsBuilder()
+          .setName(name)
+          .setValue(agree(values) ? values.getFirst() : UNCLEAR_VALUE);
+    }
+    return joint.build();
+  }
+
+  private static boolean agree(List<? extends @Nullable Object> values) {
+    return values.size() == 1 || Collections.frequency(values, values.getFirst()) == values.size();
+  }
+}

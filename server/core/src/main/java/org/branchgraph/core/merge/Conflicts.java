@@ -1,0 +1,152 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.LinkProps;
+import org.branchgraph.core.net.Protos;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the places where the two sides disagree, in words. */
+final class Conflicts {
+  private static final int LISTED_MAX = 1000;
+  private static final int CHARACTERS_MAX = 200;
+  private static final String ABSENT = "(none)";
+  private static final String UNCLEAR = "(bases differ)";
+
+  private final MergeResult.Builder result = MergeResult.newBuilder();
+
+  boolean any() {
+    return result.getConflictCount() > 0;
+  }
+
+  /** With the conflicts filled in. */
+  MergeResult.Builder result() {
+    return result.clone();
+  }
+
+  /** One side has deleted the entity, and the other has changed it or its links. */
+  void entity(String id, boolean deletedInSource, String otherSide, boolean basesDiffer) {
+    add(
+        "entity",
+        id,
+        "",
+        List.of(
+            basesDiffer ? UNCLEAR : "exists",
+            deletedInSource ? "deleted" : otherSide,
+            deletedInSource ? otherSide : "deleted"));
+  }
+
+  /** The source lacks the entity, and its data is too old to say who removed it. */
+  void unexplained(String id) {
+    add("entity", id, "", List.of("exists", "deleted or collected", "exists"));
+  }
+
+  /** Each side reaches the entity, but only by links that the other has removed. */
+  void unreachable(String id) {
+    add("unreachable", id, "", List.of("", "reached", "reached"));
+  }
+
+  void type(String id, List<EntityState> sides) {
+    add("type", id, "", Lists.transform(sides, EntityState::getType));
+  }
+
+  void kept(String id, List<String> sides) {
+    add("kept", id, "", sides);
+  }
+
+  void prop(String id, String name, List<Value> sides) {
+    add("prop", id, name, Lists.transform(sides, Conflicts::text));
+  }
+
+  void content(String id, List<EntityState> sides) {
+    add("content", id, "", Lists.transform(sides, Conflicts::content));
+  }
+
+  void link(Change change, @Nullable ByteString target) {
+    Link.Builder link = Keys.link(change.key());
+    add(
+        "link",
+        link.getSource(),
+        "%s -> %s (%s)".formatted(link.getType(), link.getTarget(), link.getKey()),
+        List.of(props(change.before()), props(change.after()), props(target)));
+  }
+
+  /** Each side has replaced the same link by others. */
+  void route(ByteString link, List<ByteString> inSource, List<ByteString> inTarget) {
+    add(
+        "route",
+        Keys.entity(link),
+        Keys.link(link).getType(),
+        Lists.transform(
+            List.of(List.of(link), inSource, inTarget),
+            links ->
+                "-> "
+                    + String.join(
+                        ", ", Lists.transform(links, each -> Keys.link(each).getTarget()))));
+  }
+
+  /** The sides are the base, the source and the target. */
+  private void add(String kind, String id, String name, List<String> sides) {
+    result.setConflictCount(result.getConflictCount() + 1);
+    if (result.getConflictsCount() < LISTED_MAX) {
+      result
+          .addConflictsBuilder()
+          .setKind(kind)
+          .setId(id)
+          .setName(name)
+          .setBase(sides.get(0).equals(Bases.UNCLEAR_TEXT) ? UNCLEAR : brief(sides.get(0)))
+          .setSource(brief(sides.get(1)))
+          .setTarget(brief(sides.get(2)));
+    }
+  }
+
+  private static String brief(String text) {
+    return text.codePointCount(0, text.length()) <= CHARACTERS_MAX
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, CHARACTERS_MAX)) + "...";
+  }
+
+  private static String content(EntityState state) {
+    if (state.getContentHash().equals(Bases.UNCLEAR_BYTES)) {
+      return UNCLEAR;
+    }
+    return state.getContentSize() == 0
+        ? ABSENT
+        : "%d bytes with hash %s"
+            .formatted(
+                state.getContentSize(),
+                HexFormat.of().formatHex(state.getContentHash().toByteArray(), 0, 4));
+  }
+
+  private static String props(@Nullable ByteString link) {
+    if (Bases.UNCLEAR_BYTES.equals(link)) {
+      return UNCLEAR;
+    }
+    return link == null
+        ? ABSENT
+        : Protos.parse(LinkProps.parser(), link).getPropsList().stream()
+            .map(prop -> prop.getName() + ": " + text(prop.getValue()))
+            .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static String text(Value value) {
+    return switch (value.getKindCase()) {
+      case FLAG -> Boolean.toString(value.getFlag());
+      case INTEGER -> Long.toString(value.getInteger());
+      case REAL -> Double.toString(value.getReal());
+      case TEXT -> value.equals(Bases.UNCLEAR_VALUE) ? UNCLEAR : '"' + value.getText() + '"';
+      case DATA -> value.getData().size() + " bytes";
+      case LIST -> Lists.transform(value.getList().getValuesList(), Conflicts::text).toString();
+      case KIND_NOT_SET -> ABSENT;
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a merge's changes into its outcome, and counts them. */
+final class Edits {
+  private final Outcome outcome;
+  private long entities;
+  private long links;
+  private long cuts;
+
+  Edits(Outcome outcome) {
+    this.outcome = outcome;
+  }
+
+  /** Whether the root may reach less after this is written: it removes a link, or releases. */
+  static boolean cuts(ByteString key, boolean live) {
+    return !live && (Keys.part(key) == Part.OUT || Keys.isKept(key));
+  }
+
+  long entities() {
+    return Math.max(0, entities);
+  }
+
+  long links() {
+    return Math.max(0, links);
+  }
+
+  long cuts() {
+    return cuts;
+  }
+
+  void count(int moreEntities, int moreLinks) {
+    entities += moreEntities;
+    links += moreLinks;
+  }
+
+  void write(Version version) {
+    cuts += cuts(version.getKey(), version.hasValue()) ? 1 : 0;
+    outcome.write(version);
+  }
+
+  /** See {@link Outcome#keep}. */
+  void keep(ByteString key) {
+    outcome.keep(key);
+  }
+
+  /** Null removes it. */
+  void link(ByteString outgoing, @Nullable ByteString value) {
+    links++;
+    for (ByteString key : List.of(outgoing, Keys.mirrorOf(outgoing))) {
+      write(value == null ? Records.tombstone(key) : Records.of(key, value));
+    }
+  }
+
+  void copyEntities(Side from, List<String> ids) {
+    entities += ids.size();
+    copy(from, Lists.transform(ids, Entities::body));
+  }
+
+  void copy(Side from, List<Span> spans) {
+    from.forEach(spans, true, records -> records.forEach(this::write));
+  }
+}

@@ -1,0 +1,151 @@
+package org.branchgraph.core.merge;
+
+import java.util.List;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Attribution;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.LayerHold;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.LayerStates;
+import org.branchgraph.core.sync.LayerWriter;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a job's spool into its target as one commit, or leaves the target as it was. The catalog
+ * has the decision, and every step after it can be repeated by another driver.
+ */
+final class Landing {
+  /** Keyed by the request's hexadecimal id. */
+  static final Table<Ending> ENDINGS = new Table<>("merged", Ending.parser());
+
+  private final Driver driver;
+  private final Gateway gateway;
+  private final int target;
+  private final int pieceRecords;
+  private float shareCopied;
+
+  Landing(Driver driver, int pieceRecords) {
+    this.driver = driver;
+    this.pieceRecords = pieceRecords;
+    gateway = driver.gateway();
+    target = driver.job().getTarget();
+  }
+
+  static @Nullable Ending endingOf(CatalogView catalog, long requestId) {
+    return catalog.get(ENDINGS, Long.toHexString(requestId));
+  }
+
+  /** A stamp at or above all of the target's commits, and above any that this gave before. */
+  long latest() {
+    Branch branch = Snapshots.branch(gateway.catalog().view(), target);
+    return gateway.views().barrier(List.of(branch), driver.step());
+  }
+
+  /** Stops the target's commits. */
+  void freeze() {
+    if (driver.job().getEpoch() == 0) {
+      long epoch = latest();
+      driver.change((update, job) -> job.setEpoch(epoch));
+      tell(LayerHold.Phase.FROZEN);
+    }
+  }
+
+  void thaw() {
+    if (driver.job().getEpoch() != 0) {
+      tell(LayerHold.Phase.RELEASED);
+      driver.change((update, job) -> job.clearEpoch());
+    }
+  }
+
+  /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
+  void commit(MergeResult result, long settledAt) {
+    tell(LayerHold.Phase.SEALED);
+    long stamp = latest();
+    driver.change(
+        (update, job) -> {
+          Branch branch = Snapshots.branch(update, target);
+          if (branch.getDeletedAt() != 0) {
+            throw NoBranch.anyMore();
+          }
+          update.put(branch.toBuilder().setReadableUntil(stamp - 1));
+          Attribution.record(update, target, stamp, job.getAuthor());
+          job.setSettledAt(settledAt)
+              .getEndingBuilder()
+              .setResult(result.toBuilder().setStamp(stamp));
+          job.setCopied(false);
+        });
+  }
+
+  /** Does whatever the job has left to do, be it committed or not. */
+  void finish() {
+    long stamp = driver.job().getEnding().getResult().getStamp();
+    if (stamp != 0 && !driver.job().getCopied()) {
+      copy(stamp);
+    }
+    if (driver.job().getEpoch() != 0) {
+      tell(LayerHold.Phase.RELEASED);
+    }
+    Job job = driver.job();
+    driver.finish(
+        update -> {
+          Spool.discard(update, job.getSpool());
+          if (job.hasEnding()) {
+            Ending ending = job.getEnding().toBuilder().setAt(gateway.clock().now()).build();
+            update.put(ENDINGS, Long.toHexString(job.getRequestId()), ending);
+          }
+        });
+  }
+
+  private void copy(long stamp) {
+    driver.report(MergeProgress.Phase.WRITING, () -> shareCopied);
+    driver.lease(() -> gateway.transactions().lease(stamp - 1));
+    // A target that was deleted meanwhile is finished too, since it may have forks or come back.
+    if (gateway.catalog().view().branch(target) != null) {
+      announce(gateway, driver.job(), driver.step());
+      LayerWriter pieces =
+          new LayerWriter(gateway.router(), target, driver.job().getEpoch(), stamp);
+      new Spool(driver, pieceRecords).copyTo(pieces, share -> shareCopied += (float) share);
+    }
+    // Before the release, or weak reads could stay behind later commits.
+    driver.change(
+        (update, job) -> {
+          job.setCopied(true);
+          Branch branch = update.branch(target);
+          if (branch != null) {
+            update.put(branch.toBuilder().clearReadableUntil());
+          }
+        });
+  }
+
+  /** Lets the target's shards serve the stamp before a decided merge. Anybody may tell them. */
+  static void announce(Gateway gateway, Job job, Deadline deadline) {
+    long stamp = job.getEnding().getResult().getStamp();
+    if (stamp != 0 && !job.getCopied()) {
+      tell(gateway, job, LayerHold.Phase.DECIDED, stamp - 1, deadline);
+    }
+  }
+
+  private void tell(LayerHold.Phase phase) {
+    tell(gateway, driver.job(), phase, 0, driver.step());
+  }
+
+  private static void tell(
+      Gateway gateway, Job job, LayerHold.Phase phase, long readableUntil, Deadline deadline) {
+    if (gateway.catalog().view().branch(job.getTarget()) != null) {
+      LayerState.Builder state = LayerState.newBuilder().setLayer(job.getTarget());
+      state
+          .getHoldBuilder()
+          .setEpoch(job.getEpoch())
+          .setPhase(phase)
+          .setReadableUntil(readableUntil);
+      LayerStates.tell(gateway.router(), state.build(), deadline);
+    }
+  }
+}

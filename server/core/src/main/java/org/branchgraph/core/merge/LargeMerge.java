@@ -1,0 +1,203 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A merge of any size. It is worked out against a snapshot while the target goes on, and the target
+ * is frozen only to make sure that its newer commits have no bearing, and to be written.
+ */
+final class LargeMerge {
+  private static final int FIBERS = 8;
+
+  /** After so many have been overtaken by the target's commits, it is frozen from the start. */
+  private static final int OPEN_ATTEMPTS = 2;
+
+  private static final int CATCH_UPS_MAX = 5;
+  private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
+
+  private final Driver driver;
+  private final Gateway gateway;
+  private final MergeRequest request;
+  private final SourcePin source;
+  private final Landing landing;
+
+  /** The target's stamp up to which the outcome is known to hold. */
+  private long checked;
+
+  LargeMerge(Driver driver, MergeRequest request, SourcePin source) {
+    this.driver = driver;
+    this.request = request;
+    this.source = source;
+    gateway = driver.gateway();
+    landing = new Landing(driver, SmallMerge.recordsMax(request));
+  }
+
+  void run() {
+    try {
+      long mergedAt = decide() ? driver.job().getEnding().getResult().getStamp() : 0;
+      landing.finish();
+      source.release(mergedAt, driver.step());
+    } finally {
+      driver.stop();
+    }
+  }
+
+  /** Returns whether the source's snapshot has become a base. */
+  private boolean decide() {
+    try {
+      for (int attempts = 0; ; attempts++) {
+        if (attempts >= OPEN_ATTEMPTS) {
+          landing.freeze();
+        }
+        Merge merge = attempt();
+        if (merge != null) {
+          return merge.marks();
+        }
+        landing.thaw();
+      }
+    } catch (Failure failure) {
+      // The row settles a commit in doubt. Without an ending, the request will begin anew.
+      driver.change(
+          (update, job) -> {
+            if (!job.hasEnding()
+                && !failure.isTransient()
+                && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
+              job.getEndingBuilder()
+                  .setFailure(failure.kind().name())
+                  .setReason(failure.getMessage());
+            }
+          });
+      return driver.job().getEnding().getResult().getStamp() != 0 && !driver.job().getCopied();
+    }
+  }
+
+  /** Null if a commit on the target has spoiled the outcome. */
+  private @Nullable Merge attempt() {
+    driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
+    driver.change(
+        (update, job) -> {
+          Spool.discard(update, job.getSpool());
+          job.setSpool(Spool.create(update, gateway.lane().random()));
+        });
+    checked = landing.latest();
+    driver.lease(
+        () -> {
+          source.lease();
+          gateway.transactions().lease(checked);
+        });
+    View target = targetAt(checked);
+    Merge merge =
+        new Merge(
+            gateway,
+            request,
+            source.snapshot(),
+            Side.of(gateway, target, driver::step),
+            () -> target,
+            side -> side,
+            driver::step);
+    driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
+    Spool spool = new Spool(driver, SmallMerge.recordsMax(request));
+    MergeResult result =
+        readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
+    if (!merge.writes()) {
+      MergeResult ending = merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
+      driver.change((update, job) -> job.setCopied(true).getEndingBuilder().setResult(ending));
+      return merge;
+    }
+    long settledAt = spool.flush();
+    if (!catchUp(merge, spool)) {
+      return null;
+    }
+    landing.commit(result, settledAt);
+    return merge;
+  }
+
+  private static Outcome whileWanted(Merge merge, Outcome outcome) {
+    return new Outcome() {
+      @Override
+      public void write(Version version) {
+        // A dry run reads back its links too.
+        if (merge.isWanted() || (!merge.isStopped() && version.getContent().isEmpty())) {
+          outcome.write(version);
+        }
+      }
+
+      @Override
+      public void keep(ByteString key) {
+        if (merge.isWanted()) {
+          outcome.keep(key);
+        }
+      }
+
+      @Override
+      public Side written() {
+        return outcome.written();
+      }
+    };
+  }
+
+  /** Leaves the target frozen, and says whether the outcome holds for all of its commits. */
+  private boolean catchUp(Merge merge, Spool spool) {
+    for (int rounds = 0;
+        rounds < CATCH_UPS_MAX && gateway.clock().now() - checked > CAUGHT_UP;
+        rounds++) {
+      if (!holdsUntil(landing.latest(), merge, spool)) {
+        return false;
+      }
+    }
+    landing.freeze();
+    return holdsUntil(landing.latest(), merge, spool);
+  }
+
+  private boolean holdsUntil(long stamp, Merge merge, Spool spool) {
+    View later = targetAt(stamp);
+    Delta delta = new Delta(gateway, targetAt(checked), later, Part::isMerged).withRemains();
+    Predicate<ChangePage> bears =
+        page ->
+            spool.touches(page.list().stream().flatMap(LargeMerge::affected).distinct().toList())
+                || merge.cutsOffWith(page, later, spool);
+    boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));
+    checked = stamp;
+    return holds;
+  }
+
+  /** A header bears on all of its entity's records, and each of them on the header. */
+  private static Stream<Span> affected(Change change) {
+    String id = Keys.entity(change.key());
+    return change.part() == Part.HEADER
+        ? Stream.of(Spans.entity(id, Part.HEADER, Part.IN))
+        : Stream.of(Spans.of(Keys.header(id)), Spans.of(change.key()));
+  }
+
+  private <T> T readingTarget(Supplier<T> work) {
+    T result = work.get();
+    Snapshot read = Snapshots.of(driver.job().getTarget(), checked);
+    return new Snapshots(gateway).reading(List.of(read), driver.step(), catalog -> result);
+  }
+
+  private View targetAt(long stamp) {
+    return Snapshots.view(gateway.catalog().view(), Snapshots.of(driver.job().getTarget(), stamp));
+  }
+}

@@ -1,0 +1,174 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.Optional;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.transaction.Gateway;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves merges: a small one within the call, and a large one as a job that any node reports on.
+ */
+public final class MergeApi {
+  private static final Logger LOG = LoggerFactory.getLogger(MergeApi.class);
+  private static final int WAITING_MAX = 64;
+  private static final long POLL_MILLIS = 25;
+  private static final long REPORT_MILLIS = 1000;
+
+  private final Gateway gateway;
+
+  /** These bound the memory that a lane's merges take. */
+  private final Gate smallMerges = new Gate(1, WAITING_MAX);
+
+  private final Gate largeMerges = Gate.oneAtATime();
+
+  private MergeApi(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public static void register(Api api, Gateway gateway) {
+    api.serve(MergesGrpc.getMergeMethod(), Caller.Role.WRITER, new MergeApi(gateway)::mergeAndLog);
+  }
+
+  private MergeResult mergeAndLog(Caller caller, MergeRequest request, Deadline deadline) {
+    MergeResult result = merge(caller, request, deadline);
+    if (result.getStamp() != 0) {
+      CatalogView catalog = gateway.catalog().view();
+      LOG.info(
+          "User '{}' merged '{}' into '{}' at {}: {} entities and {} links",
+          caller.user(),
+          catalog.nameOf(request.getSource()),
+          catalog.nameOf(request.getTarget()),
+          result.getStamp(),
+          result.getEntities(),
+          result.getLinks());
+    }
+    return result;
+  }
+
+  private MergeResult merge(Caller caller, MergeRequest request, Deadline deadline) {
+    if (request.getRequestId() != 0) {
+      return advance(caller, request, deadline);
+    }
+    // A caller that gives no id cannot ask again, so it is kept waiting.
+    MergeRequest named =
+        request.toBuilder().setRequestId(gateway.lane().random().nextLong()).build();
+    MergeResult result = advance(caller, named, deadline);
+    while (result.hasProgress()) {
+      if (deadline.millisLeft() < REPORT_MILLIS) {
+        throw OUTCOME_UNKNOWN.because("the merge is still under way; run it again to wait for it");
+      }
+      result = advance(caller, named, deadline);
+    }
+    return result;
+  }
+
+  private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
+    Branch target = gateway.views().branch(request.getTarget(), deadline);
+    caller.requireWriterOf(target);
+    CatalogView catalog = gateway.catalog().view();
+    Job job = Driver.jobOn(catalog, target.getId());
+    boolean begun = job != null && job.getRequestId() == request.getRequestId();
+    // A held target could not take a small merge either.
+    boolean held = job != null && job.getEpoch() != 0;
+    boolean ended = Landing.endingOf(catalog, request.getRequestId()) != null;
+    if (!begun && !held && !ended) {
+      Branch source = gateway.views().branch(request.getSource(), deadline);
+      check(request, source, target);
+      Optional<MergeResult> result =
+          smallMerges.pass(deadline, () -> begin(caller, request, source, target, deadline));
+      if (result.isPresent()) {
+        return result.get();
+      }
+    } else if (!ended && !gateway.catalog().isInReach()) {
+      // Never from the call that began the job, whose caller must learn that it is under way.
+      throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
+    }
+    return follow(request.getRequestId(), target.getId(), deadline.within(REPORT_MILLIS));
+  }
+
+  private static void check(MergeRequest request, Branch source, Branch target) {
+    if (request.getPrefer() == MergeRequest.Side.UNRECOGNIZED) {
+      throw INVALID_ARGUMENT.because("prefer the source, the target or neither");
+    } else if (source.getId() == target.getId()) {
+      throw INVALID_ARGUMENT.because("a branch cannot be merged into itself");
+    } else if (target.getMirror()) {
+      throw INVALID_ARGUMENT.because(
+          "'" + target.getName() + "' is a read-only mirror; fork it, and merge into the fork");
+    }
+  }
+
+  /** Empty if the merge is large and has been begun, or if it has to wait for another. */
+  private Optional<MergeResult> begin(
+      Caller caller, MergeRequest request, Branch source, Branch target, Deadline deadline) {
+    SourcePin from = new SourcePin(gateway, source, target, deadline);
+    // The caller may have had its answer from another node, and changed the source since.
+    if (deadline.abandoned().getAsBoolean()) {
+      throw UNAVAILABLE.because("the caller left before the merge began");
+    }
+    if (!request.getDryRun() && !from.pin(deadline)) {
+      return Optional.empty();
+    }
+    Optional<MergeResult> result =
+        new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller.token());
+    if (result.isEmpty()) {
+      Driver.claim(gateway, deadline, update -> newJob(update, caller, request, target))
+          .ifPresentOrElse(
+              driver -> start(new LargeMerge(driver, request, from)),
+              () -> from.release(0, deadline));
+    }
+    return result;
+  }
+
+  private static Optional<Job.Builder> newJob(
+      CatalogView catalog, Caller caller, MergeRequest request, Branch target) {
+    return Driver.jobOn(catalog, target.getId()) == null
+            && Landing.endingOf(catalog, request.getRequestId()) == null
+        ? Optional.of(
+            Job.newBuilder()
+                .setTarget(target.getId())
+                .setRequestId(request.getRequestId())
+                .setAuthor((int) caller.token()))
+        : Optional.empty();
+  }
+
+  private void start(LargeMerge merge) {
+    gateway.lane().spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
+  }
+
+  /** How the request's job has ended, or else by the deadline how far it is. */
+  private MergeResult follow(long requestId, int target, Deadline deadline) {
+    while (true) {
+      CatalogView catalog = gateway.catalog().view();
+      Ending ending = Landing.endingOf(catalog, requestId);
+      if (ending != null && ending.hasResult()) {
+        return ending.getResult();
+      } else if (ending != null) {
+        throw Failure.Kind.valueOf(ending.getFailure()).because(ending.getReason());
+      } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {
+        Job job = Driver.jobOn(catalog, target);
+        return MergeResult.newBuilder()
+            .setProgress(
+                job != null && job.getRequestId() == requestId
+                    ? job.getProgress()
+                    : MergeProgress.getDefaultInstance())
+            .build();
+      }
+      gateway.lane().sleep(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.merge.Ancestry.Stretch;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/**
+ * Finds what a merge compares both sides with: the snapshots that both hold, by descent or through
+ * any chain of merges, and that no other such snapshot holds. Mostly there is one. It never
+ * guesses.
+ */
+final class MergeBase {
+  /** Each is compared with the source, and with all the others. */
+  private static final int BASES_MAX = 32;
+
+  private static final String WAY_OUT =
+      "; check with diff that neither side has put a value back, and merge with --from-fork-point";
+
+  private final Ancestry ancestry;
+  private final CatalogView catalog;
+  private final Descents descents;
+  private final View source;
+  private final View target;
+  private final StoredSnapshots stored;
+  private final List<GlobalSnapshot> candidates = new ArrayList<>();
+
+  /** The catalog must be newer than the markers that were read, or it may lack their pins. */
+  MergeBase(Ancestry ancestry, CatalogView catalog, View source, View target) {
+    this.ancestry = ancestry;
+    this.catalog = catalog;
+    this.source = source;
+    this.target = target;
+    descents = new Descents(catalog);
+    stored = new StoredSnapshots(catalog, source);
+  }
+
+  /** Given what the source and the target hold of each branch. */
+  List<View> find(
+      MergeRequest request, Map<GlobalBranch, Long> offered, Map<GlobalBranch, Long> held) {
+    if (request.getFromForkPoint()) {
+      addCommon(descents.held(source), descents.held(target));
+    } else {
+      addCommon(offered, held);
+    }
+    if (candidates.isEmpty() && request.getAllowUnrelated()) {
+      return List.of(Delta.NOTHING);
+    } else if (candidates.isEmpty()) {
+      throw INVALID_ARGUMENT.because(
+          "the two branches have no common history that this cluster knows of; --allow-unrelated"
+              + " merges them from an empty base, which sees nothing that either has removed");
+    } else if (!request.getFromForkPoint()) {
+      requireKnownMerges(held);
+    }
+    Map<GlobalSnapshot, Map<GlobalBranch, Long>> best = dropHeld();
+    for (GlobalSnapshot holder : List.copyOf(candidates)) {
+      Map<GlobalBranch, Long> its = best.get(holder);
+      if (its != null && candidates.contains(holder)) {
+        candidates.removeIf(
+            other -> !other.equals(holder) && isHeldInEffect(other, view(holder), its));
+      }
+    }
+    return candidates.stream().map(this::view).toList();
+  }
+
+  private void addCommon(Map<GlobalBranch, Long> one, Map<GlobalBranch, Long> other) {
+    one.forEach(
+        (branch, stamp) -> {
+          GlobalSnapshot common = branch.at(Math.min(stamp, other.getOrDefault(branch, 0L)));
+          if (common.getStamp() > 0 && !stored.isOfEarlierBranch(common)) {
+            candidates.add(common);
+          }
+        });
+    // The newest mostly holds all the others, but either of two branches may run ahead.
+    candidates.sort(
+        Comparator.comparingLong(GlobalSnapshot::getStamp)
+            .thenComparing(GlobalSnapshot::getBranch)
+            .reversed());
+  }
+
+  /** Refuses if one side may have merged the other without a marker to show it. */
+  private void requireKnownMerges(Map<GlobalBranch, Long> held) {
+    if (Stream.concat(source.layers().stream(), target.layers().stream())
+        .map(layer -> descents.of(Snapshots.branch(catalog, layer.id())))
+        .allMatch(descent -> descent.getMergesUnknownUntil() == 0)) {
+      return;
+    }
+    List<Stretch> ours = ancestry.stretches(source, held);
+    List<Stretch> theirs =
+        ancestry.stretches(target, ancestry.held(source, descents.held(target).keySet()));
+    if (mayHaveMerged(ours, theirs) || mayHaveMerged(theirs, ours)) {
+      throw EXPIRED.because(
+          "the base of this merge is not known: a side comes from a backup or sync by an earlier"
+              + " release, which left out its merges"
+              + WAY_OUT);
+    }
+  }
+
+  private boolean mayHaveMerged(List<Stretch> takers, List<Stretch> others) {
+    long unknownUntil = 0;
+    for (Stretch taker : takers) {
+      long until =
+          Math.min(taker.layer().stamp(), descents.of(taker.branch()).getMergesUnknownUntil());
+      if (until > start(taker)) {
+        unknownUntil = Math.max(unknownUntil, until);
+      }
+    }
+    long end = unknownUntil;
+    return others.stream()
+        .anyMatch(other -> start(other) < end && descents.isShared(other.branch()));
+  }
+
+  private static long start(Stretch stretch) {
+    return Math.max(stretch.since(), stretch.branch().getForkedAt());
+  }
+
+  /** Drops the candidates that another holds. Returns what those that were asked hold. */
+  private Map<GlobalSnapshot, Map<GlobalBranch, Long>> dropHeld() {
+    Map<GlobalSnapshot, Map<GlobalBranch, Long>> asked = new HashMap<>();
+    while (candidates.size() > 1) {
+      GlobalSnapshot holder =
+          candidates.stream()
+              .filter(each -> !asked.containsKey(each) && stored.view(each).isPresent())
+              .findFirst()
+              .orElse(null);
+      if (holder == null) {
+        break;
+      } else if (candidates.stream().filter(asked::containsKey).count() == BASES_MAX) {
+        throw INVALID_ARGUMENT.because(
+            "both sides have separately merged more than " + BASES_MAX + " branches" + WAY_OUT);
+      }
+      Map<GlobalBranch, Long> held = ancestry.held(view(holder), ancestorsOfCandidates());
+      asked.put(holder, held);
+      candidates.removeIf(
+          other ->
+              !other.equals(holder)
+                  && other.getStamp() <= held.getOrDefault(GlobalBranch.of(other), 0L));
+    }
+    return asked;
+  }
+
+  private Set<GlobalBranch> ancestorsOfCandidates() {
+    Set<GlobalBranch> branches = new LinkedHashSet<>();
+    for (GlobalSnapshot candidate : candidates) {
+      branches.add(GlobalBranch.of(candidate));
+      stored.view(candidate).ifPresent(view -> branches.addAll(descents.held(view).keySet()));
+    }
+    return branches;
+  }
+
+  /** Stamps pass without commits, so an earlier stamp of a branch may be the same snapshot. */
+  private boolean isHeldInEffect(
+      GlobalSnapshot snapshot, View holder, Map<GlobalBranch, Long> held) {
+    return stored
+        .views(snapshot)
+        .anyMatch(
+            view ->
+                ancestry.unheld(view, held).stream()
+                    .allMatch(each -> startsWhole(each, holder) && !ancestry.hasCommit(each)));
+  }
+
+  /** After a stamp that is not kept, earlier releases may have pruned all trace of a deletion. */
+  private boolean startsWhole(Stretch stretch, View holder) {
+    Layer inherited = Delta.layerOf(holder, stretch.layer().id());
+    long upgradedAt = descents.of(stretch.branch()).getRemainsSince();
+    return (upgradedAt != 0 && stretch.since() >= upgradedAt)
+        || stretch.since() <= stretch.branch().getForkedAt()
+        || (inherited != null && inherited.stamp() == stretch.since())
+        || stored.holds(stretch.branch(), stretch.since());
+  }
+
+  private View view(GlobalSnapshot base) {
+    return stored
+        .view(base)
+        .orElseThrow(
+            () ->
+                EXPIRED.because(
+                    "the base of this merge, %s, is no longer stored%s"
+                        .formatted(stored.describe(base), WAY_OUT)));
+  }
+}

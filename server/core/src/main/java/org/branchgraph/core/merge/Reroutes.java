@@ -1,0 +1,215 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the imported links that the two sides have led different ways. A link's ends are part of
+ * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
+ * They are in dispute if a prop in conflict names their far ends, as in a river table, or if both
+ * sides have replaced the same link by others of its type.
+ */
+final class Reroutes {
+  /** The keys that import gives to rows without one. */
+  private static final Pattern COUNTED = Pattern.compile("0(-\\d+)?");
+
+  private static final int ENTITIES_AT_ONCE = 100;
+
+  /** An entity with more imported links than this is a hub, whose links are no alternatives. */
+  private static final int LINKS_MAX = 1_000;
+
+  private final Sides sides;
+  private final Conflicts conflicts;
+  private final Edits edits;
+  private final Set<String> judged = new HashSet<>();
+  private final Set<ByteString> disputed = new HashSet<>();
+
+  Reroutes(Sides sides, Conflicts conflicts, Edits edits) {
+    this.sides = sides;
+    this.conflicts = conflicts;
+    this.edits = edits;
+  }
+
+  /** Whether a link that was among the examined changes is one that the preferred side decides. */
+  boolean isDisputed(ByteString link) {
+    return disputed.contains(link);
+  }
+
+  /**
+   * Lists the disputes that these changes are part of. If the source wins, it also undoes the
+   * target's part in them. Without a preference, a prop in conflict stops the merge by itself.
+   */
+  void examine(List<Change> changes, List<@Nullable ByteString> inTarget) {
+    boolean prefers = sides.prefer() != MergeRequest.Side.NEITHER;
+    Set<String> ends = new LinkedHashSet<>();
+    for (int i = 0; i < changes.size(); i++) {
+      Change link = changes.get(i);
+      boolean bothRemoved = link.after() == null && inTarget.get(i) == null;
+      boolean moved = (link.before() == null) != (link.after() == null);
+      if (moved && (prefers || bothRemoved) && isImported(link.key())) {
+        ends.addAll(Keys.ends(link.key()).subList(0, prefers ? 2 : 1));
+      }
+    }
+    ends.removeAll(judged);
+    sides.target().missing(ends).forEach(ends::remove);
+    Lists.partition(List.copyOf(ends), ENTITIES_AT_ONCE).forEach(this::judge);
+  }
+
+  private void judge(List<String> ids) {
+    var states =
+        List.of(sides.base().states(ids), sides.source().states(ids), sides.target().states(ids));
+    List<Set<String>> named = new ArrayList<>();
+    List<Span> spans = new ArrayList<>();
+    for (int i = 0; i < ids.size(); i++) {
+      named.add(namedInConflict(states.get(0).get(i), states.get(1).get(i), states.get(2).get(i)));
+      spans.add(Spans.entity(ids.get(i), Part.OUT, named.get(i).isEmpty() ? Part.OUT : Part.IN));
+    }
+    var links =
+        Stream.of(sides.base().all().getFirst(), sides.source(), sides.target())
+            .map(side -> imported(side, spans))
+            .toList();
+    for (int i = 0; i < ids.size(); i++) {
+      String id = ids.get(i);
+      var own = links.stream().map(side -> side.getOrDefault(id, Map.of())).toList();
+      if (own.stream().allMatch(side -> side.size() < LINKS_MAX) && !judged.contains(id)) {
+        judge(id, named.get(i), own.get(0), own.get(1), own.get(2));
+      }
+    }
+  }
+
+  private void judge(
+      String id,
+      Set<String> named,
+      Map<ByteString, ByteString> base,
+      Map<ByteString, ByteString> source,
+      Map<ByteString, ByteString> target) {
+    Set<ByteString> differing = Sets.symmetricDifference(source.keySet(), target.keySet());
+    Set<ByteString> found = new LinkedHashSet<>();
+    for (ByteString link : differing) {
+      if (named.contains(plain(farEnd(link, id)))) {
+        found.add(link);
+      }
+    }
+    for (ByteString gone :
+        Sets.difference(base.keySet(), Sets.union(source.keySet(), target.keySet()))) {
+      List<ByteString> added =
+          differing.stream()
+              .filter(link -> !base.containsKey(link) && isAlternative(link, gone, id))
+              .toList();
+      List<ByteString> ours = added.stream().filter(source::containsKey).toList();
+      List<ByteString> theirs = added.stream().filter(target::containsKey).toList();
+      if (!ours.isEmpty() && !theirs.isEmpty() && found.addAll(added)) {
+        conflicts.route(gone, ours, theirs);
+      }
+    }
+    if (found.isEmpty()) {
+      return;
+    }
+    judged.add(id);
+    List<ByteString> fresh = found.stream().filter(disputed::add).toList();
+    for (ByteString link : sides.sourceWins() ? fresh : List.<ByteString>of()) {
+      // What the source has changed is taken in any case.
+      boolean targetsChange = source.containsKey(link) == base.containsKey(link);
+      if (targetsChange && sides.target().missing(Keys.ends(link)).isEmpty()) {
+        edits.link(link, source.get(link));
+      }
+    }
+  }
+
+  /** The ids that either side names in the props that they have changed differently. */
+  private static Set<String> namedInConflict(
+      @Nullable EntityState base, @Nullable EntityState source, @Nullable EntityState target) {
+    Set<String> named = new HashSet<>();
+    if (source != null && target != null) {
+      Map<String, Value> before = base == null ? Map.of() : Records.byName(base.getPropsList());
+      Map<String, Value> ours = Records.byName(source.getPropsList());
+      Map<String, Value> theirs = Records.byName(target.getPropsList());
+      for (String name : Sets.union(ours.keySet(), theirs.keySet())) {
+        if (Stream.of(before, ours, theirs).map(props -> props.get(name)).distinct().count() == 3) {
+          Stream.of(ours.get(name), theirs.get(name))
+              .filter(Objects::nonNull)
+              .flatMap(Reroutes::ids)
+              .forEach(named::add);
+        }
+      }
+    }
+    return named;
+  }
+
+  private static Stream<String> ids(Value value) {
+    return switch (value.getKindCase()) {
+      case TEXT -> Stream.of(plain(value.getText()));
+      case INTEGER -> Stream.of(Long.toString(value.getInteger()));
+      case REAL ->
+          Stream.of(value.getReal())
+              .filter(Double::isFinite)
+              .map(real -> plain(BigDecimal.valueOf(real).toPlainString()));
+      case LIST -> value.getList().getValuesList().stream().flatMap(Reroutes::ids);
+      default -> Stream.of();
+    };
+  }
+
+  /** A table may spell the id 17 as 17.0. */
+  private static String plain(String id) {
+    return id.endsWith(".0") ? id.substring(0, id.length() - 2) : id;
+  }
+
+  /** By entity, its imported links under their outgoing keys. */
+  private static Map<String, Map<ByteString, ByteString>> imported(Side side, List<Span> spans) {
+    Map<String, Map<ByteString, ByteString>> links = new HashMap<>();
+    side.forEach(
+        spans,
+        false,
+        records -> {
+          for (Version record : records) {
+            ByteString key = record.getKey();
+            ByteString outgoing = Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key);
+            var own = links.computeIfAbsent(Keys.entity(key), _ -> new LinkedHashMap<>());
+            if (own.size() < LINKS_MAX && isImported(outgoing)) {
+              own.put(outgoing, record.getValue());
+            }
+          }
+        });
+    return links;
+  }
+
+  private static boolean isImported(ByteString link) {
+    var name = Keys.link(link);
+    return !name.getSource().equals(Keys.ROOT) && COUNTED.matcher(name.getKey()).matches();
+  }
+
+  private static boolean isAlternative(ByteString link, ByteString other, String source) {
+    return Keys.entity(link).equals(source)
+        && Keys.entity(other).equals(source)
+        && Keys.link(link).getType().equals(Keys.link(other).getType());
+  }
+
+  private static String farEnd(ByteString link, String id) {
+    List<String> ends = Keys.ends(link);
+    return ends.getFirst().equals(id) ? ends.getLast() : ends.getFirst();
+  }
+}

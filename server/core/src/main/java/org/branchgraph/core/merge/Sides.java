@@ -1,0 +1,70 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The three snapshots of a merge as if nothing had been collected, and whose word counts where they
+ * conflict.
+ */
+record Sides(
+    Bases base, Side source, Side target, Absences sourceAbsences, MergeRequest.Side prefer) {
+  /** A link's record at one end, and its value in the base. */
+  record Attached(Version record, @Nullable ByteString inBase) {
+    String entity() {
+      return Keys.entity(record.getKey());
+    }
+
+    boolean isOutgoing() {
+      return Keys.part(record.getKey()) == Part.OUT;
+    }
+
+    ByteString outgoingKey() {
+      return isOutgoing() ? record.getKey() : Keys.mirrorOf(record.getKey());
+    }
+
+    String otherEnd() {
+      return Keys.rest(record.getKey()).get(1);
+    }
+
+    boolean isUnchanged() {
+      return Objects.equals(Side.value(record), inBase);
+    }
+  }
+
+  boolean sourceWins() {
+    return prefer == MergeRequest.Side.SOURCE;
+  }
+
+  Sides withTarget(Side later) {
+    return new Sides(base, source, later, sourceAbsences, prefer);
+  }
+
+  /** The entities' links in both directions. */
+  static List<Span> links(List<String> ids) {
+    return Lists.transform(ids, id -> Spans.entity(id, Part.OUT, Part.IN));
+  }
+
+  /** Hands over the links in the spans on one side, some at a time. */
+  void forEachLink(Side side, List<Span> spans, Consumer<List<Attached>> visitor) {
+    side.forEach(
+        spans,
+        false,
+        records -> {
+          Iterator<@Nullable ByteString> old =
+              base.links(Lists.transform(records, Version::getKey)).iterator();
+          visitor.accept(records.stream().map(each -> new Attached(each, old.next())).toList());
+        });
+  }
+}

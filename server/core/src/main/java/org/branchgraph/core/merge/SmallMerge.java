@@ -1,0 +1,130 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.protobuf.ByteString;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.view.View;
+
+/** A merge in one strong transaction, which is given up as soon as it turns out too large. */
+final class SmallMerge implements Outcome {
+  private static final int RECORDS_MAX = 20_000;
+  private static final int BYTES_MAX = 16 << 20;
+  private static final long RELEASE_MILLIS = 30_000;
+
+  private final Gateway gateway;
+  private final MergeRequest request;
+  private final SourcePin source;
+  private final Deadline deadline;
+  private final NavigableMap<ByteString, Version> writes = new TreeMap<>(Spans.ORDER);
+  private long records;
+  private long bytes;
+
+  SmallMerge(Gateway gateway, MergeRequest request, SourcePin source, Deadline deadline) {
+    this.gateway = gateway;
+    this.request = request;
+    this.source = source;
+    this.deadline = deadline;
+  }
+
+  static int recordsMax(MergeRequest request) {
+    int asked = request.getPieceRecords();
+    return asked > 0 ? Math.min(asked, RECORDS_MAX) : RECORDS_MAX;
+  }
+
+  /** Empty if the merge is too large. */
+  Optional<MergeResult> into(int target, long token) {
+    try {
+      return Optional.of(
+          gateway.transactions().run(target, true, deadline, tx -> attempt(tx, token)));
+    } catch (Failure failure) {
+      if (isTooLarge()) {
+        return Optional.empty();
+      } else if (failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
+        // Else merges in the opposite direction would wait until the janitor had looked.
+        gateway.lane().start(() -> source.release(0, gateway.lane().deadline(RELEASE_MILLIS)));
+      }
+      throw failure;
+    }
+  }
+
+  private MergeResult attempt(Transaction tx, long token) {
+    tx.actFor(token);
+    writes.clear();
+    records = 0;
+    bytes = 0;
+    Supplier<View> read =
+        () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot());
+    Merge merge =
+        new Merge(
+            gateway,
+            request,
+            source.snapshot(),
+            Side.of(tx),
+            read,
+            side -> side.after(tx),
+            () -> deadline);
+    // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
+    // commits above that stamp would pass for changes of the source.
+    MergeResult result =
+        merge.decide(
+            () -> Snapshots.view(gateway.catalog().view(), tx.branch(), Long.MAX_VALUE), 1, this);
+    if (merge.isWanted()) {
+      writes.values().forEach(tx::write);
+      result = result.toBuilder().setStamp(tx.commit()).build();
+    }
+    source.release(merge.marks() ? result.getStamp() : 0, deadline);
+    return result;
+  }
+
+  @Override
+  public void write(Version version) {
+    writes.put(version.getKey(), version);
+    count(version.getSerializedSize());
+  }
+
+  @Override
+  public void keep(ByteString key) {
+    count(key.size());
+  }
+
+  @Override
+  public Side written() {
+    return (spans, limit, content) ->
+        spans.stream()
+            .map(span -> writes.subMap(span.getFrom(), span.getTo()).values())
+            .map(versions -> Pages.of(versions, ByteString.EMPTY))
+            .toList();
+  }
+
+  /** A transaction has neither the time for it, nor room for all that it reads. */
+  @Override
+  public void expectLongSearch() {
+    count(BYTES_MAX + 1);
+  }
+
+  private void count(int size) {
+    records++;
+    bytes += size;
+    if (isTooLarge()) {
+      throw INVALID_ARGUMENT.because("the merge is too large for a transaction");
+    }
+  }
+
+  private boolean isTooLarge() {
+    return records > recordsMax(request) || bytes > BYTES_MAX;
+  }
+}

@@ -1,0 +1,280 @@
+package org.branchgraph.core.merge;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.merge.Fates.Bodies;
+import org.branchgraph.core.merge.Fates.Fate;
+import org.branchgraph.core.merge.Fates.Verdict;
+import org.branchgraph.core.merge.Sides.Attached;
+import org.branchgraph.core.view.SpanReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what the target becomes, for one page of the source's changes at a time and in any order.
+ * An entity that one side deleted while the other changed it, or linked it, is a conflict; if it
+ * stays, so do those of its links whose other end does.
+ */
+final class ThreeWay {
+  private static final int BODIES_BYTES = 8 << 20;
+
+  private final Sides sides;
+  private final Conflicts conflicts;
+  private final Edits edits;
+  private final Fields fields;
+  private final Fates fates;
+  private final Reroutes reroutes;
+
+  ThreeWay(Sides sides, Conflicts conflicts, Edits edits) {
+    this.sides = sides;
+    this.conflicts = conflicts;
+    this.edits = edits;
+    fields = new Fields(sides.sourceWins(), conflicts, edits);
+    fates = new Fates(sides);
+    reroutes = new Reroutes(sides, conflicts, edits);
+  }
+
+  void decide(Difference.Slice changes) {
+    mergeEntities(changes.entities());
+    mergeLinks(changes.links());
+  }
+
+  /** Some at a time, since they may be far larger in the target. */
+  private void mergeEntities(List<EntityChange> changes) {
+    SpanReader inTarget = sides.target().bodies(Lists.transform(changes, EntityChange::getId));
+    for (int from = 0, to = 0; from < changes.size(); from = to) {
+      List<Bodies> bodies = new ArrayList<>();
+      for (long bytes = 0; to < changes.size() && bytes < BODIES_BYTES; to++) {
+        EntityState theirs = Entities.state(inTarget);
+        bytes += theirs == null ? 0 : theirs.getSerializedSize();
+        bodies.add(bodies(changes.get(to), theirs));
+      }
+      mergeEntities(changes.subList(from, to), bodies);
+    }
+  }
+
+  private void mergeEntities(List<EntityChange> changes, List<Bodies> bodies) {
+    Map<String, Verdict> verdicts = fates.judge(bodies);
+    List<Span> deleted = new ArrayList<>();
+    List<String> withContent = new ArrayList<>();
+    List<String> overruled = new ArrayList<>();
+    List<String> revived = new ArrayList<>();
+
+    for (int i = 0; i < changes.size(); i++) {
+      EntityChange change = changes.get(i);
+      String id = change.getId();
+      Verdict verdict = verdicts.getOrDefault(id, Verdict.UNDISPUTED);
+      if (verdict.unexplained()) {
+        conflicts.unexplained(id);
+      } else if (verdict.isConflict()) {
+        conflicts.entity(
+            id,
+            !change.hasAfter(),
+            verdict.changed() ? "changed" : "linked",
+            Bases.differ(change.getBefore()));
+      }
+      switch (verdict.fate()) {
+        case UNDISPUTED -> mergeBody(change, bodies.get(i).target(), withContent);
+        case KEPT, ABSENT -> edits.keep(Keys.header(id));
+        case REVIVED -> revived.add(id);
+
+        case DELETED -> {
+          edits.count(1, 0);
+          deleted.add(Entities.body(id));
+          if (verdict.link() != null) {
+            overruled.add(id);
+          }
+        }
+      }
+    }
+    sides
+        .target()
+        .forEach(
+            deleted,
+            false,
+            records ->
+                records.forEach(
+                    record -> edits.write(Records.detached(Records.tombstone(record.getKey())))));
+    edits.copy(sides.source(), Lists.transform(withContent, id -> Spans.of(Keys.content(id))));
+
+    removeNewLinks(overruled);
+    revive(revived);
+  }
+
+  private static Bodies bodies(EntityChange change, @Nullable EntityState theirs) {
+    return new Bodies(
+        change.getId(),
+        change.hasBefore() ? change.getBefore() : null,
+        change.hasAfter() ? change.getAfter() : null,
+        theirs);
+  }
+
+  private void mergeBody(EntityChange change, @Nullable EntityState theirs, List<String> content) {
+    String id = change.getId();
+    EntityState ours = change.getAfter();
+    if (!change.hasAfter()) {
+      edits.keep(Keys.header(id));
+      return;
+    }
+    boolean newContent =
+        theirs == null ? ours.getContentSize() > 0 : fields.takesContent(change, theirs);
+    if (theirs == null) {
+      Fields.requireWhole(id, ours);
+      edits.write(Records.header(id, ours.getType(), ours.getPropsList()));
+    }
+    boolean kept =
+        fields.mergeKept(change, requireNonNullElse(theirs, EntityState.getDefaultInstance()));
+    if (theirs == null || fields.mergeTypeAndProps(change, theirs) || newContent || kept) {
+      edits.count(1, 0);
+    }
+    if (newContent && ours.getContentSize() == 0) {
+      edits.write(Records.tombstone(Keys.content(id)));
+    } else if (newContent) {
+      content.add(id);
+    }
+  }
+
+  private void mergeLinks(List<Change> changes) {
+    List<@Nullable ByteString> inTarget =
+        sides.target().values(Lists.transform(changes, Change::key));
+    reroutes.examine(changes, inTarget);
+    Set<ByteString> unexplained =
+        sides
+            .sourceAbsences()
+            .unexplainedLinks(
+                changes.stream().filter(link -> link.after() == null).map(Change::key).toList());
+    Map<String, Verdict> verdicts = fates.of(doubtfulEnds(changes, inTarget));
+    List<String> revived = new ArrayList<>();
+    for (int i = 0; i < changes.size(); i++) {
+      Change link = changes.get(i);
+      ByteString theirs = inTarget.get(i);
+      Set<Fate> ends = verdicts.isEmpty() ? Set.of() : meetEnds(link.key(), verdicts, revived);
+      ByteString before = unexplained.contains(link.key()) ? Bases.UNCLEAR_BYTES : link.before();
+      boolean taken =
+          fields.takes(
+              link.key(),
+              Arrays.asList(before, link.after(), theirs),
+              () -> conflicts.link(link, theirs));
+      taken &= sides.sourceWins() || !reroutes.isDisputed(link.key());
+      ByteString value = taken && !ends.contains(Fate.KEPT) ? link.after() : theirs;
+      value = ends.stream().anyMatch(Fate::isGone) ? null : value;
+      if (Objects.equals(value, theirs)) {
+        edits.keep(link.key());
+      } else {
+        edits.link(link.key(), value);
+      }
+    }
+    revive(revived);
+  }
+
+  /**
+   * The ends that one side may have removed, where that bears on the link. A user's removal of a
+   * link is undone only in the target's favour: otherwise the entity goes too, or its conflict
+   * stops the merge.
+   */
+  private List<String> doubtfulEnds(List<Change> changes, List<@Nullable ByteString> inTarget) {
+    Set<String> ofAdded = new LinkedHashSet<>();
+    Set<String> ofRemoved = new LinkedHashSet<>();
+    for (int i = 0; i < changes.size(); i++) {
+      Change link = changes.get(i);
+      if (link.after() != null && inTarget.get(i) == null) {
+        ofAdded.addAll(Keys.ends(link.key()));
+      } else if (link.after() == null && sides.prefer() == MergeRequest.Side.TARGET) {
+        ofRemoved.addAll(Keys.ends(link.key()));
+      }
+    }
+    Set<String> doubtful = new LinkedHashSet<>(sides.target().missing(ofAdded));
+    doubtful.removeAll(sides.base().missing(doubtful));
+    doubtful.addAll(sides.source().missing(ofRemoved));
+    return List.copyOf(doubtful);
+  }
+
+  /** An entity that the source has only linked is dealt with at the first of those links. */
+  private Set<Fate> meetEnds(ByteString link, Map<String, Verdict> verdicts, List<String> revived) {
+    Set<Fate> met = EnumSet.noneOf(Fate.class);
+    for (String id : new LinkedHashSet<>(Keys.ends(link))) {
+      Verdict verdict = verdicts.getOrDefault(id, Verdict.UNDISPUTED);
+      met.add(verdict.fate());
+      boolean first = !verdict.changed() && link.equals(verdict.link());
+      if (verdict.fate() == Fate.ABSENT) {
+        edits.keep(Keys.header(id));
+      } else if (verdict.fate() == Fate.REVIVED && first) {
+        revived.add(id);
+      }
+      if (first && (verdict.fate() == Fate.ABSENT || verdict.fate() == Fate.REVIVED)) {
+        conflicts.entity(id, false, "linked", false);
+      }
+    }
+    return met;
+  }
+
+  /** The links that the source never had are not among its changes. */
+  private void removeNewLinks(List<String> deleted) {
+    forEachLinkOnce(
+        sides.target(),
+        deleted,
+        Fate.DELETED,
+        link -> link.inBase() == null,
+        (link, otherEnd) -> edits.link(link.outgoingKey(), null));
+  }
+
+  /** Nor are the links that it has left alone. */
+  private void revive(List<String> ids) {
+    edits.copyEntities(sides.source(), ids);
+    forEachLinkOnce(
+        sides.source(),
+        ids,
+        Fate.REVIVED,
+        Attached::isUnchanged,
+        (link, otherEnd) -> {
+          if (otherEnd.isGone()) {
+            edits.keep(Keys.header(link.otherEnd()));
+          } else {
+            edits.link(link.outgoingKey(), link.record().getValue());
+          }
+        });
+  }
+
+  /** A link between two entities of the same fate is taken up at its source. */
+  private void forEachLinkOnce(
+      Side side,
+      List<String> ids,
+      Fate fate,
+      Predicate<Attached> wanted,
+      BiConsumer<Attached, Fate> action) {
+    sides.forEachLink(
+        side,
+        Sides.links(ids),
+        all -> {
+          List<Attached> some = all.stream().filter(wanted).toList();
+          Map<String, Verdict> verdicts = fates.of(Lists.transform(some, Attached::otherEnd));
+          for (Attached link : some) {
+            Fate otherEnd = verdicts.getOrDefault(link.otherEnd(), Verdict.UNDISPUTED).fate();
+            if (link.isOutgoing() || otherEnd != fate) {
+              action.accept(link, otherEnd);
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,51 @@
+package org.branchgraph.core.node;
+
+import org.branchgraph.core.access.TokenApi;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.branch.BranchApi;
+import org.branchgraph.core.branch.ChangeApi;
+import org.branchgraph.core.branch.Janitor;
+import org.branchgraph.core.cluster.ClusterApi;
+import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.collector.CollectorApi;
+import org.branchgraph.core.compare.ChangeService;
+import org.branchgraph.core.compare.CompareApi;
+import org.branchgraph.core.merge.MergeApi;
+import org.branchgraph.core.merge.MergeJanitor;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.shard.ActivityService;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.sync.SyncApi;
+import org.branchgraph.core.sync.SyncJanitor;
+import org.branchgraph.core.transaction.Gateway;
+
+/** What one lane offers: its public calls, its calls from other nodes, and its background jobs. */
+record Services(Host host, Membership membership, Gateway gateway, Replicas replicas, Api api) {
+  /** Pages of sync, diff and the like. So few take a lane's turn that commits hardly wait. */
+  private static final int LONG_JOBS_AT_ONCE = 4;
+
+  private static final int LONG_JOBS_WAITING = 64;
+
+  void registerOnEveryLane() {
+    new BranchApi(gateway).register(api);
+    new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
+        .register(api);
+    new ChangeApi(gateway, host.secrets()).register(api);
+    new ClusterApi(gateway.lane(), gateway.catalog(), gateway.clock(), membership).register(api);
+    CollectorApi.register(api, gateway);
+    new ActivityService(replicas, gateway.clock()).serve(gateway.rpc());
+    ChangeService.serve(gateway.rpc(), host.store(), replicas);
+    Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
+    CompareApi.register(api, gateway, longJobs);
+    SyncApi.register(api, gateway, longJobs, membership.vitals()::noteSyncSent);
+    MergeApi.register(api, gateway);
+  }
+
+  void registerOnControlLane() {
+    Duties duties = membership.duties();
+    new Janitor(gateway).register(duties);
+    SyncJanitor.register(gateway, duties);
+    MergeJanitor.register(gateway, duties);
+  }
+}

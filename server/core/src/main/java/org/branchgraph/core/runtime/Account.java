@@ -1,0 +1,224 @@
+package org.branchgraph.core.runtime;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one piece of work holds of the {@link HeapBudget}. It draws in steps, so most calls touch
+ * nothing that other threads share. Not thread-safe.
+ */
+public final class Account implements AutoCloseable {
+  /** For the cluster's own jobs, which size their own pages and run a few at a time. */
+  public static final Account UNMETERED = new Account(new HeapBudget(0), null);
+
+  private static final long STEP_BYTES = 8 << 10;
+
+  /** So much of a request is paid for by the first step of its transaction. */
+  private static final long PREPAID_BYTES = 4 << 10;
+
+  /**
+   * The rest of a timeout is for the work itself, so that a commit that is sent gets its answer.
+   */
+  private static final int WAITS_PER_TIMEOUT = 3;
+
+  private final HeapBudget budget;
+  private final @Nullable Account transaction;
+  private long used;
+  private long drawn;
+  private long kept;
+  private long covered;
+  private boolean closed;
+
+  Account(HeapBudget budget, @Nullable Account transaction) {
+    this.budget = budget;
+    this.transaction = transaction;
+  }
+
+  /** The account for one request, or one part, of the transaction whose account this is. */
+  public Account forRequest() {
+    return isMetered() ? new Account(budget, this) : this;
+  }
+
+  public boolean isMetered() {
+    return !equals(UNMETERED);
+  }
+
+  public long used() {
+    return used;
+  }
+
+  /** The time for which to wait for memory. */
+  public static Deadline patience(Deadline deadline) {
+    return deadline.within(deadline.millisLeft() / WAITS_PER_TIMEOUT);
+  }
+
+  /** Call it before allocating. Waits for room, and throws if there is none in time. */
+  public void take(long bytes, Deadline deadline) {
+    if (!takeBy(bytes, lacking(bytes) == 0 ? deadline : patience(deadline))) {
+      throw budget.shortage();
+    }
+  }
+
+  /** As {@link #take}, but waits for all the time given, and says whether there was room. */
+  public boolean takeBy(long bytes, Deadline patience) {
+    if (!isMetered()) {
+      return true;
+    }
+    long more = lacking(bytes);
+    requirePossible(more);
+    boolean granted = more == 0 || budget.tryDraw(more, drawn + more) || await(more, patience);
+    return granted && note(bytes, more);
+  }
+
+  /** For what exists already, and so cannot wait. Takes the bytes if they fit, and else nothing. */
+  public boolean tryTake(long bytes) {
+    long more = lacking(bytes);
+    requirePossible(more);
+    return (more == 0 || budget.tryDrawInHand(more, drawn + more)) && note(bytes, more);
+  }
+
+  /** For what outlasts a request. It stays until the account is closed. Throws unless it fits. */
+  public void keep(long bytes) {
+    if (!isMetered()) {
+      return;
+    }
+    long more = lacking(bytes);
+    requirePossible(more);
+    if (more > 0 && !budget.tryKeep(more, withTransaction() + more)) {
+      throw budget.shortage();
+    }
+    kept += more;
+    note(bytes, more);
+  }
+
+  /** Counts the bytes whether or not they fit. */
+  public void add(long bytes) {
+    long more = lacking(bytes);
+    budget.add(more);
+    note(bytes, more);
+  }
+
+  /** For what is used and dropped again, such as pages: only the largest need so far is held. */
+  public void cover(long bytes, Deadline deadline) {
+    if (isMetered() && bytes > covered) {
+      take(bytes - covered, deadline);
+      covered = Math.max(covered, bytes);
+    }
+  }
+
+  /**
+   * {@linkplain #cover Covers} a result whose size is known only afterwards. If there is no room,
+   * it drops the result, waits, and reads again.
+   */
+  public <T> T fetch(Supplier<T> read, ToLongFunction<T> need, Deadline deadline) {
+    while (true) {
+      T result = read.get();
+      long bytes = isMetered() ? need.applyAsLong(result) : 0;
+      if (tryCover(bytes)) {
+        return result;
+      }
+      // Otherwise the suspended frame would keep it alive.
+      result = null;
+      cover(bytes, deadline);
+    }
+  }
+
+  /** As {@link #cover}, but says whether there was room at once. */
+  public boolean tryCover(long bytes) {
+    if (!isMetered() || bytes <= covered) {
+      return true;
+    }
+    long more = lacking(bytes - covered);
+    requirePossible(more);
+    if (more > 0 && !budget.tryDraw(more, drawn + more)) {
+      return false;
+    }
+    note(bytes - covered, more);
+    covered = bytes;
+    return true;
+  }
+
+  /** Only what was taken or added. */
+  public void giveBack(long bytes) {
+    if (isMetered() && !closed) {
+      used -= bytes;
+      covered = Math.min(covered, used);
+      long spare = drawn - Math.max(kept, roundUp(used - prepaid()));
+      if (spare > 0) {
+        drawn -= spare;
+        budget.add(-spare);
+      }
+    }
+  }
+
+  /** Call it before waiting for another node, whose senior may be waiting for this one. */
+  public void resign() {
+    budget.resign(this);
+  }
+
+  @Override
+  public void close() {
+    if (isMetered() && !closed) {
+      closed = true;
+      if (kept > 0) {
+        budget.unkeep(kept);
+      }
+      if (drawn > 0) {
+        budget.add(-drawn);
+      }
+      resign();
+    }
+  }
+
+  private boolean await(long more, Deadline patience) {
+    var draw = new HeapBudget.Draw(this, more, drawn, patience.lane(), new Promise<>());
+    budget.join(draw);
+    boolean granted =
+        (draw.granted().endsBy(patience) || !budget.withdraw(draw)) && draw.granted().await();
+    if (closed) {
+      // The request has ended without this fiber.
+      budget.add(granted ? -more : 0);
+      resign();
+      return false;
+    }
+    return granted;
+  }
+
+  private void requirePossible(long more) {
+    if (more == 0) {
+      return;
+    } else if (closed) {
+      throw UNAVAILABLE.because("the request has ended");
+    } else if (withTransaction() + more > budget.accountLimit()) {
+      throw INVALID_ARGUMENT.because(
+          "this needs more than the %d MiB that a node with this heap has for one request; split or narrow it, or give the nodes larger heaps"
+              .formatted(budget.accountLimit() >> 20));
+    }
+  }
+
+  private long withTransaction() {
+    return drawn + (transaction == null ? 0 : transaction.drawn);
+  }
+
+  private boolean note(long bytes, long more) {
+    used += bytes;
+    drawn += more;
+    return true;
+  }
+
+  private long lacking(long bytes) {
+    return roundUp(used + bytes - prepaid() - drawn);
+  }
+
+  private long prepaid() {
+    return transaction == null ? 0 : PREPAID_BYTES;
+  }
+
+  private static long roundUp(long bytes) {
+    return bytes <= 0 ? 0 : (bytes + STEP_BYTES - 1) & -STEP_BYTES;
+  }
+}

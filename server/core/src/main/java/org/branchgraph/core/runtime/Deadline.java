@@ -1,0 +1,61 @@
+package org.branchgraph.core.runtime;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * The time by which a caller wants an answer.
+ *
+ * @param abandoned whether the caller is known to have left before then. Work goes on unless it
+ *     asks.
+ * @param account pays for the memory that work for this caller takes
+ */
+public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account account) {
+  public static final long LONGEST_PAUSE_MILLIS = 100;
+
+  public Deadline(Lane lane, long nanos) {
+    this(lane, nanos, () -> false, Account.UNMETERED);
+  }
+
+  public Deadline abandonedWhen(BooleanSupplier callerHasLeft) {
+    return new Deadline(lane, nanos, callerHasLeft, account);
+  }
+
+  public Deadline chargedTo(Account payer) {
+    return new Deadline(lane, nanos, abandoned, payer);
+  }
+
+  public long millisLeft() {
+    return Math.max(0, (nanos - lane.nanos()) / 1_000_000);
+  }
+
+  public boolean passed() {
+    return millisLeft() == 0;
+  }
+
+  /** This deadline, or the given time from now if that comes sooner. */
+  public Deadline within(long millis) {
+    return within(millis, lane.nanos());
+  }
+
+  /** As {@link #within}, and with no more than half of the time that is left. */
+  public Deadline halfWithin(long millis) {
+    long now = lane.nanos();
+    return within(Math.min(millis, Math.max(0, nanos - now) / 2_000_000), now);
+  }
+
+  private Deadline within(long millis, long now) {
+    return millis < (nanos - now) / 1_000_000
+        ? new Deadline(lane, now + millis * 1_000_000, abandoned, account)
+        : this;
+  }
+
+  /** Pauses before another try, longer for later ones; throws the cause if time has run out. */
+  public void backOff(int tries, Failure cause) {
+    long longest = Math.min(LONGEST_PAUSE_MILLIS, 1L << Math.min(tries, 10));
+    long pause = 1 + lane.random().nextLong(longest);
+    if (pause >= millisLeft()) {
+      throw cause;
+    }
+    lane.sleep(pause);
+  }
+}

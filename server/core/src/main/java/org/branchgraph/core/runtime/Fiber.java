@@ -1,0 +1,113 @@
+package org.branchgraph.core.runtime;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import com.google.common.base.Throwables;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coroutine on a lane, built on the continuations that underlie the JDK's virtual threads. Those
+ * threads themselves would not do: they can give way at any contended lock, and their scheduler
+ * cannot be made to repeat a run.
+ */
+final class Fiber implements Runnable {
+  private static final MethodHandle CREATE;
+  private static final MethodHandle RESUME;
+  private static final MethodHandle SUSPEND;
+  private static final ThreadLocal<Running> RUNNING = ThreadLocal.withInitial(Running::new);
+
+  static {
+    try {
+      Class<?> continuation = Class.forName("jdk.internal.vm.Continuation");
+      Class<?> scopeType = Class.forName("jdk.internal.vm.ContinuationScope");
+      Object scope = scopeType.getConstructor(String.class).newInstance("lane");
+      MethodHandles.Lookup lookup = MethodHandles.lookup();
+      CREATE =
+          lookup
+              .findConstructor(continuation, methodType(void.class, scopeType, Runnable.class))
+              .bindTo(scope)
+              .asType(methodType(Object.class, Runnable.class));
+      RESUME =
+          lookup
+              .findVirtual(continuation, "run", methodType(void.class))
+              .asType(methodType(void.class, Object.class));
+      SUSPEND =
+          lookup
+              .findStatic(continuation, "yield", methodType(boolean.class, scopeType))
+              .bindTo(scope)
+              .asType(methodType(void.class));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(
+          "run Java 25 with --add-opens java.base/jdk.internal.vm=ALL-UNNAMED", e);
+    }
+  }
+
+  private static final class Running {
+    @Nullable Fiber fiber;
+  }
+
+  private final Lane lane;
+  private final Object continuation;
+
+  private Fiber(Lane lane, Runnable body) {
+    this.lane = lane;
+    try {
+      continuation = (Object) CREATE.invokeExact(body);
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  static <T> Promise<T> start(Lane lane, Supplier<T> body) {
+    Promise<T> result = new Promise<>();
+    new Fiber(lane, () -> runBody(lane, body, result)).run();
+    return result;
+  }
+
+  private static <T> void runBody(Lane lane, Supplier<T> body, Promise<T> result) {
+    try {
+      result.complete(body.get());
+    } catch (RuntimeException thrown) {
+      result.fail(Failure.of(thrown, lane));
+    }
+  }
+
+  static Fiber current() {
+    return Invariants.present(RUNNING.get().fiber, "a fiber to wait in");
+  }
+
+  static void suspend() {
+    try {
+      SUSPEND.invokeExact();
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  /** Queued rather than run at once, so that whoever ends a promise is not re-entered. */
+  void wake() {
+    lane.execute(this);
+  }
+
+  @Override
+  public void run() {
+    Running running = RUNNING.get();
+    Fiber outer = running.fiber;
+    running.fiber = this;
+    try {
+      RESUME.invokeExact(continuation);
+    } catch (Throwable e) {
+      throw unchecked(e);
+    } finally {
+      running.fiber = outer;
+    }
+  }
+
+  private static AssertionError unchecked(Throwable e) {
+    Throwables.throwIfUnchecked(e);
+    return new AssertionError(e);
+  }
+}

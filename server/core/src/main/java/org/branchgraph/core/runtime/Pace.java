@@ -1,0 +1,123 @@
+package org.branchgraph.core.runtime;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Decides whether a lane gathers its work into batches or does each piece at once. It belongs to
+ * the lane.
+ *
+ * <p>A wake-up, a packet or a sync costs many times what a commit does. So a lane with many
+ * requests wakes only on a tick, and proposes log entries only on a beat. That would slow a client
+ * whose next request waits for its last, and only the client knows whether it is one. It says so
+ * with each batch, and a lane gathers only while nobody is held up.
+ */
+public final class Pace {
+
+  public static final long BEAT_MILLIS = 4;
+
+  private static final long TICK_NANOS = 2_000_000;
+
+  /** An entry waits for a follower's tick twice: before its sync, and to be acknowledged. */
+  private static final long FOLLOWING_TICK_NANOS = 1_000_000;
+
+  private static final int FOLLOWED_ENTRIES_MIN = 10;
+  private static final long WINDOW_NANOS = 100_000_000;
+
+  /** With fewer requests in a window, a tick would gather hardly more than one. */
+  private static final int REQUESTS_MIN = 50;
+
+  /** Long enough for the answer, and for the request that follows it. */
+  private static final long HURRY_NANOS = 20_000_000;
+
+  /** What is known of whoever awaits a request. Ordinals are on the wire. */
+  public enum Urgency {
+    /** The cluster's own work, which neither starts nor ends the gathering. */
+    NEUTRAL,
+    PATIENT,
+    HURRIED
+  }
+
+  private final Demand all = new Demand(REQUESTS_MIN);
+  private final Demand ofClients = new Demand(REQUESTS_MIN);
+  private final Demand followed = new Demand(FOLLOWED_ENTRIES_MIN);
+  private final LongSupplier clock;
+  private int contended;
+
+  public Pace(LongSupplier nanos) {
+    clock = nanos;
+  }
+
+  public void noteClient(Urgency urgency, int requests) {
+    long now = clock.getAsLong();
+    ofClients.note(urgency, requests, now);
+    all.note(urgency, requests, now);
+  }
+
+  public void notePeer(Urgency urgency) {
+    if (urgency != Urgency.NEUTRAL) {
+      all.note(urgency, 1, clock.getAsLong());
+    }
+  }
+
+  /** To pass on with calls. Only this lane's own clients count, or lanes would hurry each other. */
+  public Urgency ofClients() {
+    return ofClients.urgency(clock.getAsLong());
+  }
+
+  /** At a busy entity each transaction waits for the one before, so nothing gathers meanwhile. */
+  public void beginLockWait() {
+    contended++;
+  }
+
+  public void endLockWait() {
+    contended--;
+  }
+
+  public boolean gathers() {
+    return contended == 0 && all.urgency(clock.getAsLong()) == Urgency.PATIENT;
+  }
+
+  /** Notes a log entry from another node's leader. */
+  public void noteFollowed() {
+    followed.note(Urgency.PATIENT, 1, clock.getAsLong());
+  }
+
+  /** How far apart its wake-ups are while it gathers. */
+  public long tickNanos() {
+    boolean follows = followed.urgency(clock.getAsLong()) == Urgency.PATIENT;
+    return follows ? FOLLOWING_TICK_NANOS : TICK_NANOS;
+  }
+
+  private static final class Demand {
+    private final int least;
+    private long windowEnd = Long.MIN_VALUE;
+    private long patientUntil = Long.MIN_VALUE;
+    private long hurriedUntil = Long.MIN_VALUE;
+    private int requests;
+
+    Demand(int least) {
+      this.least = least;
+    }
+
+    void note(Urgency urgency, int more, long now) {
+      if (urgency == Urgency.HURRIED) {
+        hurriedUntil = now + HURRY_NANOS;
+        return;
+      } else if (now >= windowEnd) {
+        windowEnd = now + WINDOW_NANOS;
+        requests = 0;
+      }
+      requests += more;
+      if (requests >= least) {
+        patientUntil = windowEnd + WINDOW_NANOS;
+      }
+    }
+
+    Urgency urgency(long now) {
+      if (now < hurriedUntil) {
+        return Urgency.HURRIED;
+      }
+      return now < patientUntil ? Urgency.PATIENT : Urgency.NEUTRAL;
+    }
+  }
+}

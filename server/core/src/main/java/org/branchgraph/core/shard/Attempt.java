@@ -1,0 +1,33 @@
+package org.branchgraph.core.shard;
+
+import com.google.protobuf.UnknownFieldSet;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.runtime.Stamps;
+
+/** One try at a commit. A new one starts only when the last is known to have failed. */
+public record Attempt(CommitId id, int number) {
+  /** In a refusal, stands for every attempt. */
+  static final int ALL = Integer.MAX_VALUE;
+
+  /** How long after it was sent a commit is admitted, and so how long refusals must be kept. */
+  static final long ADMISSION_WINDOW = 300 * Stamps.SECOND;
+
+  static Attempt of(CommitRequest request) {
+    return new Attempt(request.getId(), request.getAttempt());
+  }
+
+  /**
+   * For an id from a client. It goes into log entries, which every replica must be able to parse,
+   * and its refusal is found by equality.
+   */
+  public static CommitId withoutUnknownFields(CommitId id) {
+    return id.getUnknownFields().isEmpty()
+        ? id
+        : id.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
+  }
+
+  /** With stamp 0, the decision to abort. */
+  public Decision decided(long stamp) {
+    return Decision.newBuilder().setId(id).setAttempt(number).setStamp(stamp).build();
+  }
+}

@@ -1,0 +1,298 @@
+package org.branchgraph.core.shard;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Values;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request reads and writes, coarsely: which parts, at which positions. Writes never clash
+ * with writes, since the higher stamp wins, so any number of commits can link to a hub at once.
+ * Conditions and adds are known prop by prop.
+ */
+final class Footprint {
+  private static final int WRITE_SHIFT = 15;
+
+  /** Leaves the sign alone, so that entries sort as their positions do. */
+  private static final int HASH_SHIFT = 31;
+
+  private static final int ALL_PARTS = (1 << WRITE_SHIFT) - 1;
+
+  private static final int HEADER_READ = 1 << Part.HEADER.code();
+  private static final int PROP_WRITTEN = 1 << WRITE_SHIFT << Part.PROP.code();
+
+  private static final long[] NO_BYTES = {};
+
+  private record Range(long first, long last) {}
+
+  private final int layer;
+
+  /** It counts as reading and writing all of the layer. */
+  private final boolean total;
+
+  /**
+   * One for each position, in order: its hash, and below that a bit for each part read, and above
+   * those a bit for each part written.
+   */
+  private long[] entries;
+
+  private int size;
+
+  /** Beside the entries, if it writes props. */
+  private long[] propBytes = NO_BYTES;
+
+  /** Reads that pass over many entities. */
+  private List<Range> scans = List.of();
+
+  /** By their keys. */
+  private Map<ByteString, PropOperation> operations = Map.of();
+
+  private ListMultimap<Long, PropOperation> operationsByPosition = ImmutableListMultimap.of();
+  private ByteString writes = ByteString.EMPTY;
+  private @Nullable Map<ByteString, Version> writesByKey;
+  private long first = Long.MAX_VALUE;
+  private long last = Long.MIN_VALUE;
+
+  private Footprint(int layer, boolean total, int expectedEntries) {
+    this.layer = layer;
+    this.total = total;
+    entries = new long[expectedEntries];
+  }
+
+  static Footprint ofReads(int layer, List<Span> spans) {
+    Footprint footprint = new Footprint(layer, false, spans.size());
+    spans.forEach(footprint::read);
+    footprint.merge();
+    return footprint;
+  }
+
+  /** Links to the entity are left out, so that no reader holds up those who link to a hub. */
+  static Footprint ofLease(int layer, Span span) {
+    Footprint footprint = new Footprint(layer, false, 1);
+    footprint.add(span.hash(), span.parts() & ~Side.INCOMING.parts());
+    return footprint;
+  }
+
+  static Footprint of(CommitRequest request) {
+    Footprint footprint =
+        new Footprint(
+            request.getLayer(),
+            request.getStage() != 0,
+            request.getChecksCount() + request.getRecordCount());
+    for (int i = 0; i < request.getChecksCount(); i++) {
+      footprint.add(request.getChecks(i).getKey(), HEADER_READ);
+    }
+    for (int i = 0; i < request.getReadsCount(); i++) {
+      Span.of(request.getReads(i).getSpansList()).forEach(footprint::read);
+    }
+    footprint.writes = Writes.of(request).records();
+    for (PageCursor write = PageCursor.of(footprint.writes); write.valid(); write.next()) {
+      footprint.add(write.hash(), 1 << WRITE_SHIFT << write.part().code());
+    }
+    if (request.getOperationsCount() > 0) {
+      footprint.operate(request.getOperationsList());
+    }
+    footprint.merge();
+    footprint.countPropBytes(request);
+    return footprint;
+  }
+
+  private void operate(List<PropOperation> all) {
+    operations = Maps.uniqueIndex(all, PropOperation::getKey);
+    operationsByPosition = Multimaps.index(all, each -> Keys.position(layer, each.getKey()));
+    for (PropOperation each : all) {
+      add(each.getKey(), HEADER_READ | (each.getAmountsCount() > 0 ? PROP_WRITTEN : 0));
+    }
+  }
+
+  private void countPropBytes(CommitRequest request) {
+    for (PageCursor write = PageCursor.of(writes); write.valid(); write.next()) {
+      if (write.part() == Part.PROP) {
+        addPropBytes(write.hash(), write.bytes());
+      }
+    }
+    for (int i = 0; i < request.getOperationsCount(); i++) {
+      PropOperation each = request.getOperations(i);
+      if (each.getAmountsCount() > 0) {
+        addPropBytes(Keys.hash(each.getKey()), each.getKey().size() + Values.NUMBER_BYTES_MAX);
+      }
+    }
+  }
+
+  boolean hasOperations() {
+    return !operations.isEmpty();
+  }
+
+  @Nullable PropOperation operationOn(ByteString key) {
+    return operations.get(key);
+  }
+
+  /** What it stores under the key, whatever is there. */
+  @Nullable Version writeOf(ByteString key) {
+    if (writesByKey == null) {
+      writesByKey = new HashMap<>();
+      for (PageCursor write = PageCursor.of(writes); write.valid(); write.next()) {
+        writesByKey.put(write.key(), write.version());
+      }
+    }
+    return writesByKey.get(key);
+  }
+
+  boolean operatesOnWritesOf(Footprint other, long position) {
+    return hasOperations()
+        && !other.writes.isEmpty()
+        && operationsByPosition.get(position).stream()
+            .anyMatch(each -> other.writeOf(each.getKey()) != null);
+  }
+
+  /** Whether the one that goes first could keep the other waiting there. */
+  boolean competesWith(Footprint other, long position) {
+    return readsWritesOf(other, position)
+        || other.readsWritesOf(this, position)
+        || ((hasOperations() || other.hasOperations())
+            && touchesPropsAt(position)
+            && other.touchesPropsAt(position));
+  }
+
+  boolean readsAllOf(Footprint other, long position) {
+    return (other.parts(position) & ~parts(position) & ALL_PARTS) == 0;
+  }
+
+  private boolean touchesPropsAt(long position) {
+    return (parts(position) & PROP_WRITTEN) != 0 || operationsByPosition.containsKey(position);
+  }
+
+  /** How many positions it has, apart from those that it scans. */
+  int size() {
+    return size;
+  }
+
+  long position(int index) {
+    return Keys.firstPosition(layer) | entries[index] >>> HASH_SHIFT;
+  }
+
+  LongStream positions() {
+    return IntStream.range(0, size).mapToLong(this::position);
+  }
+
+  boolean has(long position) {
+    return indexOf(position) >= 0;
+  }
+
+  boolean isTotal() {
+    return total;
+  }
+
+  boolean sharesLayerWith(Footprint other) {
+    return layer == other.layer;
+  }
+
+  boolean hasScans() {
+    return !scans.isEmpty();
+  }
+
+  boolean liesWithin(long from, long to) {
+    return first >= from && last < to;
+  }
+
+  long propBytesAt(long position) {
+    int index = propBytes.length == 0 ? -1 : indexOf(position);
+    return index < 0 ? 0 : propBytes[index];
+  }
+
+  boolean writesAt(long position) {
+    return parts(position) > ALL_PARTS;
+  }
+
+  boolean readsWritesOf(Footprint other, long position) {
+    return (parts(position) & (other.parts(position) >>> WRITE_SHIFT)) != 0;
+  }
+
+  boolean scansWritesOf(Footprint other) {
+    for (Range scan : scans) {
+      if (scan.last() >= other.first && scan.first() <= other.last) {
+        for (int i = 0; i < other.size; i++) {
+          long position = other.position(i);
+          if (position >= scan.first() && position <= scan.last() && other.writesAt(position)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private int parts(long position) {
+    int index = indexOf(position);
+    return index < 0 ? 0 : (int) entries[index] & Integer.MAX_VALUE;
+  }
+
+  private int indexOf(long position) {
+    int found = Arrays.binarySearch(entries, 0, size, Keys.hashAt(position) << HASH_SHIFT);
+    int index = found < 0 ? -found - 1 : found;
+    return index < size && position(index) == position ? index : -1;
+  }
+
+  private void read(Span span) {
+    if (span.isWithinEntity()) {
+      add(span.hash(), span.parts());
+      return;
+    }
+    Range scan = new Range(span.position(layer), Keys.firstPosition(layer) + Spans.lastHash(span));
+    scans = scans.isEmpty() ? new ArrayList<>() : scans;
+    scans.add(scan);
+    extend(scan.first(), scan.last());
+  }
+
+  private void add(ByteString key, int bits) {
+    add(Keys.hash(key), bits);
+  }
+
+  private void add(long hash, int bits) {
+    entries = LongArrays.grow(entries, size + 1);
+    entries[size++] = hash << HASH_SHIFT | bits;
+    long position = position(size - 1);
+    extend(position, position);
+  }
+
+  /** Sorts the entries, and makes one of those for each position. */
+  private void merge() {
+    Arrays.sort(entries, 0, size);
+    int merged = Math.min(size, 1);
+    for (int i = 1; i < size; i++) {
+      if (position(i) == position(merged - 1)) {
+        entries[merged - 1] |= entries[i];
+      } else {
+        entries[merged++] = entries[i];
+      }
+    }
+    size = merged;
+  }
+
+  private void addPropBytes(long hash, long bytes) {
+    propBytes = propBytes.length == 0 ? new long[size] : propBytes;
+    propBytes[indexOf(Keys.firstPosition(layer) | hash)] += bytes;
+  }
+
+  private void extend(long from, long to) {
+    first = Math.min(first, from);
+    last = Math.max(last, to);
+  }
+}

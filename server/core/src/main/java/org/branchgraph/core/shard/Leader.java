@@ -1,0 +1,464 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.store.CacheMiss;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica does only while it leads: it decides what goes into the log. One for each term.
+ */
+final class Leader {
+  private static final long LOCK_WAIT_MILLIS = 2000;
+
+  /** A larger commit is likely to miss some row, and would then be checked twice. */
+  private static final int POSITIONS_AT_ONCE = 64;
+
+  final Proposer proposer;
+  final LockManager lockManager;
+
+  private final Replica replica;
+  private final ShardState state;
+  private final Locks locks;
+
+  /** Refusals that are logged but not applied yet. */
+  private final Map<CommitId, Integer> refusing = new HashMap<>();
+
+  /** The stamps of the prepares that are logged but not applied yet. */
+  private final Map<Attempt, Long> preparing = new HashMap<>();
+
+  /** The layers on which a staged commit is waiting for all others to end. */
+  private final IntSet closing = new IntOpenHashSet();
+
+  /** Stages whose end is logged, and perhaps not applied yet. */
+  private final LongSet abandoned = new LongOpenHashSet();
+
+  private final Set<Locks.Hold> inLine = new HashSet<>();
+  private @Nullable Promise<Done> splitEnded;
+  private boolean draining;
+
+  Leader(Replica replica, Proposer proposer) {
+    this.replica = replica;
+    this.proposer = proposer;
+    state = replica.state;
+    locks = replica.locks;
+    lockManager = new LockManager(replica.lane, locks, proposer);
+  }
+
+  /**
+   * Commits or prepares. Any failure but {@code NO_REPLY} means that it never will. It does not
+   * wait: a commit that has to gets a fiber.
+   */
+  Promise<Stamped> commit(CommitRequest request) {
+    Footprint footprint = Footprint.of(request);
+    return admitsAtOnce(request, footprint)
+        ? append(request, footprint, Map.of())
+        : replica.lane.spawn(() -> commitInTurn(request, footprint).await());
+  }
+
+  /** Throws if the commit is refused. If it returns false, it has changed nothing. */
+  private boolean admitsAtOnce(CommitRequest request, Footprint footprint) {
+    if (splitEnded != null
+        || footprint.isTotal()
+        || footprint.hasOperations()
+        || footprint.size() > POSITIONS_AT_ONCE) {
+      return false;
+    }
+    Validation validation = new Validation(replica, request, false);
+    try {
+      if (obstacle(request, footprint, validation, false) != null
+          || !lockManager.isFirst(request, footprint)) {
+        return false;
+      }
+      validation.requireChecksHold();
+    } catch (CacheMiss e) {
+      return false;
+    } catch (Failure refusal) {
+      lockManager.endLeases(footprint, request.getClaim());
+      throw refusal;
+    }
+    lockManager.endLeases(footprint, request.getClaim());
+    return true;
+  }
+
+  /** Waits for the commit's rows and its locks. */
+  private Promise<Stamped> commitInTurn(CommitRequest request, Footprint footprint) {
+    replica.rows.prefetch(request);
+    Validation validation = new Validation(replica, request, true);
+    boolean closes = request.getStage() != 0 && closing.add(request.getLayer());
+    try {
+      lockManager.admit(
+          request,
+          footprint,
+          replica.lane.deadline(LOCK_WAIT_MILLIS),
+          () -> {
+            awaitSplit();
+            return obstacle(request, footprint, validation, closes);
+          });
+    } finally {
+      if (closes) {
+        closing.remove(request.getLayer());
+      }
+    }
+    if (footprint.hasOperations()) {
+      return evaluate(request, footprint, validation);
+    }
+    validation.requireChecksHold();
+    return append(request, footprint, Map.of());
+  }
+
+  /** Goes on with a commit that has conditions or adds. */
+  private Promise<Stamped> evaluate(
+      CommitRequest request, Footprint footprint, Validation validation) {
+    Escrow escrow = new Escrow(replica, request);
+    Map<ByteString, Version> sums;
+    try {
+      validation.requireChecksHold();
+      escrow.checkConditions();
+      sums = escrow.sums();
+    } catch (Failure refusal) {
+      // It rests on commands that could yet be lost, and on there being no later leader.
+      throw proposer.nextEntry().settle() == null
+          ? refusal
+          : WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
+    }
+    if (request.getParticipantsCount() > 0) {
+      return append(request, footprint, Map.of());
+    } else if (escrow.addingBefore(Long.MAX_VALUE) == null) {
+      return append(request, footprint, sums);
+    }
+    // Its sums depend on undecided prepares, so it joins them, as a prepare that is sure to commit.
+    Stamped prepared =
+        append(request.toBuilder().addParticipants(replica.id()).build(), footprint, Map.of())
+            .await();
+    replica.lane.start(
+        () -> Invariants.guard(() -> decide(Attempt.of(request).decided(prepared.getStamp()))));
+    return Promise.of(prepared);
+  }
+
+  private Promise<Stamped> append(
+      CommitRequest request, Footprint footprint, Map<ByteString, Version> sums) {
+    return Invariants.guard(() -> stampAndLog(request, footprint, sums));
+  }
+
+  private Promise<Stamped> stampAndLog(
+      CommitRequest request, Footprint footprint, Map<ByteString, Version> sums) {
+    long stamp = proposer.issue(Math.max(request.getAfter(), request.getId().getSent()));
+    Invariants.check(
+        stamp > state.closed() && stamp > request.getAfter(),
+        "a commit is stamped above what is closed, and what it has seen");
+    Locks.Hold hold = locks.take(request, footprint, stamp);
+    hold.sums = sums;
+    if (request.getParticipantsCount() > 0) {
+      preparing.put(Attempt.of(request), stamp);
+    }
+    replica.load().noteCommit(footprint);
+    Promise<Stamped> result = new Promise<>();
+    proposer
+        .append(command(request, stamp, sums))
+        .onDone(
+            applied -> {
+              locks.release(hold);
+              if (request.getParticipantsCount() > 0) {
+                preparing.remove(Attempt.of(request));
+              }
+              Failure failure = applied.failure();
+              if (failure == null) {
+                result.complete(Stamped.newBuilder().setStamp(stamp).build());
+              } else {
+                result.fail(failure);
+              }
+            });
+    return result;
+  }
+
+  /** Throws unless its reads hold. Null if nothing pending could change that, or its checks. */
+  private Locks.@Nullable Hold obstacle(
+      CommitRequest request, Footprint footprint, Validation validation, boolean closes) {
+    replica.requireHolds(footprint);
+    replica.requireLive(request.getLayer());
+    LayerHolds.requireWritable(state.layer(request.getLayer()));
+    if (!closes && closing.contains(request.getLayer())) {
+      throw LOCKED.because("a large commit is ahead of this one");
+    } else if (closes && abandoned.contains(request.getStage())) {
+      throw CONFLICT.because("the commit was given up");
+    } else if (closes) {
+      state.stages.requireOpen(request.getStage(), proposer.now());
+    }
+    requireWelcome(request);
+    validation.requireReadsHold();
+    Locks.Hold clash = locks.clashing(footprint, hold -> !hold.isLeaseOf(request.getClaim()));
+    return clash == null && footprint.hasOperations()
+        ? new Escrow(replica, request).obstacle()
+        : clash;
+  }
+
+  private void requireWelcome(CommitRequest request) {
+    CommitId id = request.getId();
+    int refused = state.refusedUpTo(id);
+    if (!refusing.isEmpty()) {
+      refused = Math.max(refused, refusing.getOrDefault(id, 0));
+    }
+    if (refused == Attempt.ALL || id.getSent() + Attempt.ADMISSION_WINDOW < proposer.now()) {
+      throw UNAVAILABLE.because("the commit arrived too late, and was refused");
+    } else if (request.getAttempt() <= refused) {
+      throw LOCKED.because("this attempt was given up");
+    } else if ((request.getParticipantsCount() > 0 || request.getOperationsCount() > 0)
+        && preparedAt(Attempt.of(request)) != 0) {
+      throw reused();
+    }
+    proposer.requireRoom();
+  }
+
+  /** 0 unless the attempt is prepared here, and undecided. */
+  private long preparedAt(Attempt attempt) {
+    Prepares.Undecided applied = state.prepares.get(attempt);
+    return applied == null ? preparing.getOrDefault(attempt, 0L) : applied.prepared().getStamp();
+  }
+
+  private static Failure reused() {
+    return INVALID_ARGUMENT.because("another commit has the same id; give each its own");
+  }
+
+  private static Command command(CommitRequest request, long stamp, Map<ByteString, Version> sums) {
+    Command.Builder command = Command.newBuilder();
+    return request.getParticipantsCount() > 0
+        ? command.setPrepare(Prepared.newBuilder().setRequest(request).setStamp(stamp)).build()
+        : command
+            .setCommit(Writes.commitOf(request, stamp, sums.isEmpty() ? List.of() : sums.values()))
+            .build();
+  }
+
+  /** Whoever takes the locks next must stamp above this commit, even if it only read here. */
+  void decide(Decision decision) {
+    Attempt attempt = new Attempt(decision.getId(), decision.getAttempt());
+    requireFits(decision, attempt);
+    proposer.witness(decision.getStamp());
+    Decision.Builder logged = decision.toBuilder();
+    Prepares.Undecided prepare = state.prepares.get(attempt);
+    if (prepare != null) {
+      if (isInLine(prepare)) {
+        return;
+      }
+      if (decision.getStamp() != 0 && prepare.hold().footprint.hasOperations()) {
+        logged.addAllSums(sumsInOrder(prepare, decision.getStamp()));
+        requireFits(decision, attempt);
+      }
+      prepare.hold().decide();
+    }
+    Command command = Command.newBuilder().setDecision(logged).build();
+    (prepare == null
+            ? proposer.append(command)
+            : proposer.appendDecision(command, prepare.prepared()))
+        .await();
+  }
+
+  /** A lower stamp was decided for an earlier commit with the same id. */
+  private void requireFits(Decision decision, Attempt attempt) {
+    if (decision.getStamp() != 0 && decision.getStamp() < preparedAt(attempt)) {
+      throw reused();
+    }
+  }
+
+  /** Whether its decision is known here, and only waits for those of earlier adds. */
+  boolean isInLine(Prepares.Undecided prepare) {
+    return inLine.contains(prepare.hold());
+  }
+
+  /**
+   * Waits for the adds that come before a prepare's, for as long as this leads: a decision that was
+   * given up would have to be learned again, and all later ones wait for it. Empty if its decision
+   * is logged already.
+   */
+  private Collection<Version> sumsInOrder(Prepares.Undecided prepare, long stamp) {
+    Locks.Hold hold = prepare.hold();
+    CommitRequest request = prepare.prepared().getRequest();
+    inLine.add(hold);
+    try {
+      while (hold.guardsReads()
+          && state.layer(request.getLayer()).getLife() != LayerState.Life.DROPPED) {
+        requireLeading();
+        hold.place(stamp);
+        Escrow escrow = new Escrow(replica, request);
+        Locks.Hold earlier = escrow.addingBefore(stamp);
+        if (earlier == null) {
+          hold.sums = escrow.sums();
+          return hold.sums.values();
+        }
+        proposer.awaitLock(earlier.passed(), replica.lane.deadline(LOCK_WAIT_MILLIS));
+      }
+    } finally {
+      inLine.remove(hold);
+    }
+    requireLeading();
+    return List.of();
+  }
+
+  /** Closes the door on a commit, and then says how far it had come. */
+  Fate refuse(Refusal refusal) {
+    if (refusal.hasAnchor()) {
+      awaitSplit();
+      replica.requireHolds(refusal.getAnchor());
+    }
+    Shard shard = replica.shard();
+    CommitId id = refusal.getId();
+    refusing.merge(id, refusal.getAttempt(), Math::max);
+    proposer.append(Command.newBuilder().setRefusal(refusal).build()).await();
+    refusing.remove(id, refusal.getAttempt());
+    requireLeading();
+
+    // In this order, because a decision moves a commit from the one place to the other.
+    Fate.Builder fate = Fate.newBuilder().setShard(shard);
+    for (Prepared each : state.prepares.of(id)) {
+      Prepared.Builder brief = each.toBuilder();
+      brief.setRequest(Writes.cleared(each.getRequest()));
+      fate.addPrepared(brief);
+    }
+    Decision committed = replica.outcomes.submit(refusal).await().get(id);
+    requireLeading();
+    if (committed != null) {
+      fate.setCommitted(committed);
+    } else if (refusal.getSince() < replica.horizon().getJournal()) {
+      throw EXPIRED.because("the commit is too old for its outcome to be known");
+    }
+    return fate.build();
+  }
+
+  void upkeep(Upkeep upkeep) {
+    awaitSplit();
+    switch (upkeep.getKindCase()) {
+      case CLOSE -> proposer.close(upkeep.getClose()).await();
+      case REWRITE -> rewrite(upkeep.getRewrite());
+      case LAYER -> {
+        // Readers on the followers must hear of a deletion.
+        proposer.spreadNext();
+        log(Upkeep.newBuilder().setLayer(upkeep.getLayer().toBuilder().setSince(proposer.now())));
+      }
+      case SPLIT -> split(upkeep.getSplit().getChild());
+      case STAGING -> stage(upkeep.getStaging());
+      case HORIZON, DRAIN, KIND_NOT_SET -> log(upkeep.toBuilder());
+    }
+  }
+
+  private void stage(Staging staging) {
+    proposer.requireRoom();
+    if (staging.getAbandon()) {
+      abandoned.add(staging.getId());
+    }
+    log(Upkeep.newBuilder().setStaging(staging));
+    if (staging.getAbandon()) {
+      abandoned.remove(staging.getId());
+      return;
+    }
+    state.stages.requireOpen(staging.getId(), proposer.now());
+  }
+
+  /** Keeps committed stages draining, one piece at a time so that commits get in between. */
+  void drain() {
+    if (!draining && !state.stages.committed(0).isEmpty()) {
+      draining = true;
+      proposer
+          .append(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setDrain(true)).build())
+          .onDone(
+              done -> {
+                draining = false;
+                if (done.failure() == null) {
+                  drain();
+                }
+              });
+    }
+  }
+
+  private void rewrite(Rewrite rewrite) {
+    proposer.requireRoom();
+    for (List<Version> versions : List.of(rewrite.getPutsList(), rewrite.getRemovalsList())) {
+      versions.forEach(
+          each -> replica.requireHolds(Keys.position(rewrite.getLayer(), each.getKey())));
+    }
+    log(Upkeep.newBuilder().setRewrite(rewrite));
+    if (!state.admits(rewrite)) {
+      throw CONFLICT.because("a later job has taken over the branch, or it is gone");
+    }
+  }
+
+  /** Prepares name their participants by shard, so none may be open across a split. */
+  private void split(Shard proposed) {
+    Shard shard = replica.shard();
+    if (proposed.getFrom() == shard.getTo()) {
+      return;
+    }
+    replica.requireHolds(proposed.getFrom());
+    replica.requireHolds(proposed.getFrom() - 1);
+    if (state.prepares.below(0) < proposer.now() - LOCK_WAIT_MILLIS * Stamps.MILLISECOND) {
+      // The wait below holds up every commit, and those that it makes late leave more prepares.
+      throw UNAVAILABLE.because("shard " + shard.getId() + " has prepares that are overdue");
+    }
+    Promise<Done> ended = new Promise<>();
+    splitEnded = ended;
+    try {
+      Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
+      for (Locks.Hold open = locks.anyPrepare(); open != null; open = locks.anyPrepare()) {
+        if (!proposer.awaitLock(open.released, patience)) {
+          throw UNAVAILABLE.because("timed out waiting for prepared transactions to end");
+        }
+      }
+      requireLeading();
+      if (state.stages.inUse()) {
+        throw UNAVAILABLE.because("shard " + shard.getId() + " is busy with a large commit");
+      }
+      Shard.Builder child = proposed.toBuilder().setTo(shard.getTo()).setParent(shard.getId());
+      if (child.getMembersCount() == 0) {
+        child.addAllMembers(replica.log().members());
+      }
+      // The child needs its followers.
+      proposer.spreadNext();
+      log(Upkeep.newBuilder().setSplit(Split.newBuilder().setChild(child)));
+    } finally {
+      splitEnded = null;
+      ended.complete(Done.DONE);
+    }
+  }
+
+  private void log(Upkeep.Builder upkeep) {
+    proposer.append(Command.newBuilder().setUpkeep(upkeep).build()).await();
+  }
+
+  private void awaitSplit() {
+    while (splitEnded != null) {
+      splitEnded.await();
+    }
+    requireLeading();
+  }
+
+  void requireLeading() {
+    if (!equals(replica.leader())) {
+      throw WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.branchgraph.core.shard;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Values;
+import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A layer's props as they will be once all that the leader has logged is applied. It is good until
+ * the next await.
+ */
+final class PropValues {
+  private final Replica replica;
+  private final int layer;
+
+  /** The last header that was read, since it may be large. Null if the layer has none. */
+  private @Nullable Map<String, ByteString> created;
+
+  private String createdOf = "";
+
+  PropValues(Replica replica, int layer) {
+    this.replica = replica;
+    this.layer = layer;
+  }
+
+  /** No prepare may set the prop, and no pending commit may write the entity's header. */
+  Value of(PropOperation operation) {
+    ByteString key = operation.getKey();
+    Version logged = logged(key);
+    Version own = logged == null ? stored(key) : logged;
+    if (own != null && own.hasValue()) {
+      return Values.decodeFor(operation.getConditionsList(), own.getValue());
+    } else if (own == null && operation.hasInheritedRecord()) {
+      return operation.getInheritedRecord();
+    }
+    readHeader(Keys.entity(key));
+    return created == null
+        ? operation.getInheritedHeader()
+        : Values.decodeFor(
+            operation.getConditionsList(),
+            created.getOrDefault(Keys.rest(key).getFirst(), ByteString.EMPTY));
+  }
+
+  private @Nullable Version logged(ByteString key) {
+    Version newest = null;
+    long stamp = 0;
+    for (Locks.Hold hold : replica.locks.at(Keys.position(layer, key)).reversed()) {
+      if (hold.committedAt > stamp) {
+        Version sum = hold.sums.get(key);
+        Version written = sum == null ? hold.footprint.writeOf(key) : sum;
+        if (written != null) {
+          newest = written;
+          stamp = hold.committedAt;
+        }
+      }
+    }
+    return newest;
+  }
+
+  private void readHeader(String id) {
+    if (!id.equals(createdOf)) {
+      Version header = stored(Keys.header(id));
+      // A tombstone's empty value parses as a header without props.
+      created = header == null ? null : Records.createdProps(header.getValue());
+      createdOf = id;
+    }
+  }
+
+  private @Nullable Version stored(ByteString key) {
+    List<Version> found = Pages.versions(LayerScan.present(replica, layer, Spans.of(key)));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+}

@@ -1,0 +1,77 @@
+package org.branchgraph.core.shard;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+
+/**
+ * The records of a committed stage that were not in their layer yet when this was made. Safe on
+ * worker threads. Read it before the layer: whatever it has lost since is in the layer by then.
+ */
+record StagedRecords(Store store, MetaKeys keys, Stage stage) {
+  private static final int PAGE_RECORDS = 2000;
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final Comparator<Version> AS_STORED =
+      Comparator.comparing(Version::getKey, Spans.ORDER)
+          .thenComparing(Comparator.comparingLong(Version::getStamp).reversed());
+
+  /** The span's first records, under the commit's stamp. */
+  Page page(Span span) {
+    ByteString from = Comparators.max(span.getFrom(), stage.getDrainedTo(), Spans.ORDER);
+    if (Spans.ORDER.compare(from, span.getTo()) >= 0) {
+      return Pages.EMPTY;
+    }
+    byte[] first = keys.stagedRecord(stage.getId(), from);
+    int offset = first.length - from.size();
+    PageWriter page = new PageWriter();
+    try (Cursor cursor =
+        store.scan(
+            new KeyRange(Column.META, first, keys.stagedRecord(stage.getId(), span.getTo())))) {
+      for (; cursor.valid(); cursor.next()) {
+        byte[] stored = cursor.key();
+        ByteString key = ByteString.copyFrom(stored, offset, stored.length - offset);
+        if (page.count() == PAGE_RECORDS || page.bytes() >= PAGE_BYTES) {
+          return page.build(key);
+        }
+        page.add(key, StoredValues.version(stage.getStamp(), cursor.value()));
+      }
+    }
+    return page.build();
+  }
+
+  /**
+   * What the layer's page would be if it had the staged records, which cover at least as much.
+   *
+   * @param history whether it keeps all versions of a record, or only the newest
+   */
+  static Page merge(Page staged, Page stored, boolean history) {
+    List<Version> all = new ArrayList<>(Pages.versions(stored));
+    ByteString resume = stored.getResume();
+    Pages.versions(staged).stream()
+        .filter(each -> resume.isEmpty() || Spans.ORDER.compare(each.getKey(), resume) < 0)
+        .forEach(all::add);
+    all.sort(AS_STORED);
+    PageWriter merged = new PageWriter();
+    Version last = Version.getDefaultInstance();
+    for (Version version : all) {
+      if (!version.getKey().equals(last.getKey())
+          || (history && version.getStamp() != last.getStamp())) {
+        merged.add(version);
+      }
+      last = version;
+    }
+    return merged.build(resume.isEmpty() ? staged.getResume() : resume);
+  }
+}

@@ -1,0 +1,146 @@
+package org.branchgraph.core.sync;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.BasePin;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/** Lists what the catalog knows of a backup's branches, and the older snapshots that it keeps. */
+final class ManifestWriter {
+  private final CatalogView catalog;
+  private final Ages ages;
+  private final long stamp;
+  private final Map<Integer, Manifest.Entry.Builder> entries = new LinkedHashMap<>();
+  private final Queue<Integer> withoutBases = new ArrayDeque<>();
+  private final Set<Snapshot> kept = new LinkedHashSet<>();
+
+  ManifestWriter(CatalogView catalog, List<NamedSnapshot> goals, long now) {
+    ages = Ages.at(catalog, now);
+    this.catalog = catalog;
+    // A mirror's stamps are another cluster's.
+    stamp =
+        goals.stream()
+            .map(NamedSnapshot::getSnapshot)
+            .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
+            .map(Snapshot::getStamp)
+            .findFirst()
+            .orElse(now);
+    goals.forEach(this::addGoal);
+    ListMultimap<Integer, BasePin> byTarget = ArrayListMultimap.create();
+    for (String key : catalog.rows(Table.PINS, "").keySet()) {
+      BasePin pin = BasePin.in(catalog, key);
+      if (pin != null) {
+        byTarget.put(pin.target(), pin);
+      }
+    }
+    while (!withoutBases.isEmpty()) {
+      byTarget.get(withoutBases.remove()).forEach(this::addBase);
+    }
+  }
+
+  /** A pattern that is a branch's name stands for that branch alone. */
+  Manifest.Builder manifest(List<String> patterns) {
+    Manifest.Builder manifest = Manifest.newBuilder().setStamp(stamp).setComplete(true);
+    entries.values().forEach(manifest::addBranches);
+    Set<String> globs = new LinkedHashSet<>(patterns);
+    entries.values().forEach(entry -> globs.remove(entry.getName()));
+    return manifest.addAllGlobs(globs);
+  }
+
+  Set<Snapshot> kept() {
+    return kept;
+  }
+
+  private void addGoal(NamedSnapshot goal) {
+    Branch branch = Snapshots.branch(catalog, goal.getSnapshot().getBranch());
+    Manifest.Entry.Builder entry =
+        entry(branch.getId())
+            .setName(branch.getName())
+            .setStamp(goal.getSnapshot().getStamp())
+            .setOwner(branch.getOwner())
+            .addAllWriters(branch.getWritersList())
+            .setExpiresAt(ages.expiry(branch));
+    goal.getAncestorsList().forEach(ancestor -> entry(ancestor.getBranch()));
+    for (Map.Entry<String, Pin> row : Pins.on(catalog, branch.getId()).entrySet()) {
+      String key = row.getKey();
+      long pinned = row.getValue().getStamp();
+      if (isRestorable(key) && pinned <= entry.getStamp()) {
+        entry
+            .addPinsBuilder()
+            .setKey(key.substring(key.indexOf('/') + 1))
+            .setStamp(pinned)
+            .setTagger(row.getValue().getTagger())
+            .setHolder(keep(branch.getId(), pinned));
+      }
+    }
+  }
+
+  /** Whether this is the key of a pin that a manifest may list. */
+  static boolean isRestorable(String key) {
+    return Pins.isOwnedBy(key, Pins.TAG) || SyncPins.isForPartner(key);
+  }
+
+  private void addBase(BasePin pin) {
+    Branch source = catalog.branch(pin.source());
+    if (source == null
+        || Snapshots.view(catalog, source, pin.stamp()).layers().stream()
+            .anyMatch(this::isAfterGoal)) {
+      return;
+    }
+    // A merge that the backup may not hold must not release the base before it.
+    boolean held = pin.mergedAt() != 0 && pin.mergedAt() <= stamp;
+    entry(pin.target())
+        .addBasesBuilder()
+        .setSource(keep(pin.source(), pin.stamp()))
+        .setStamp(pin.stamp())
+        .setMergedAt(held ? pin.mergedAt() : Long.MAX_VALUE);
+  }
+
+  /** A merge that began after the backup's stamp can bring a fork that is newer than that. */
+  private boolean isAfterGoal(Layer layer) {
+    Manifest.Entry.Builder known = entries.get(layer.id());
+    return known != null && known.getStamp() != 0 && layer.stamp() > known.getStamp();
+  }
+
+  /** Returns the branch in whose layer the snapshot lies. */
+  private SourceBranch keep(int branch, long at) {
+    View view = Snapshots.view(catalog, Snapshots.of(branch, at));
+    view.layers().forEach(layer -> entry(layer.id()));
+    kept.add(Snapshots.of(view.top().id(), at));
+    return entry(view.top().id()).getBranch();
+  }
+
+  private Manifest.Entry.Builder entry(int id) {
+    return entries.computeIfAbsent(id, this::newEntry);
+  }
+
+  private Manifest.Entry.Builder newEntry(int id) {
+    withoutBases.add(id);
+    Manifest.Entry.Builder entry =
+        Manifest.Entry.newBuilder()
+            .setBranch(Runs.identity(Runs.cluster(catalog), Snapshots.branch(catalog, id)));
+    Copies.Held mirror = Copies.at(catalog, id);
+    return mirror == null
+        ? entry
+        : entry.setOrigin(mirror.copy().getOrigin()).setMirrorOf(mirror.copy().getSource());
+  }
+}

@@ -1,0 +1,222 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which runs take a partner from what it holds to the goals. A fork's run starts from the
+ * stamp that it was forked at, so that only its own layer travels, and its parent's run stops there
+ * on the way. Forks are therefore planned before their parents.
+ */
+final class Planner {
+  /** One branch that is asked for, or that such a branch descends from. */
+  private static final class Subject {
+    final Branch branch;
+    final View inherited;
+    final NavigableSet<Long> held = new TreeSet<>();
+    final NavigableSet<Long> stops = new TreeSet<>();
+
+    /** 0 unless it is asked for. */
+    long goal;
+
+    /** The last stamps of its mirror, and of the furthest of all its copies; 0 for none. */
+    long mirrored;
+
+    long furthest;
+
+    Subject(Branch branch, View inherited) {
+      this.branch = branch;
+      this.inherited = inherited;
+    }
+  }
+
+  private final CatalogView catalog;
+  private final Retained retained;
+  private final long cluster;
+  private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
+  private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
+
+  Planner(CatalogView catalog, Retained retained, long cluster, List<NamedSnapshot> goals) {
+    this.catalog = catalog;
+    this.retained = retained;
+    this.cluster = cluster;
+    for (NamedSnapshot goal : goals) {
+      Subject subject = subject(goal.getSnapshot().getBranch());
+      subject.goal = goal.getSnapshot().getStamp();
+      subject.inherited.layers().forEach(layer -> subject(layer.id()));
+    }
+  }
+
+  /** Finishes the partner's unfinished runs first, and stops at every fork and merge base. */
+  List<SyncPlan.Wave> forPartner(Holdings holdings) {
+    for (HeldBranch held : holdings.getBranchesList()) {
+      note(held.getBranch(), held.getName(), held.getPublishedList());
+    }
+    Set<SourceBranch> resumed = new HashSet<>();
+    for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
+      Run run = unfinished.getRun();
+      Subject subject = find(run.getBranch());
+      if (subject != null && isWorthFinishing(subject, run) && resumed.add(run.getBranch())) {
+        add(2 * subject.inherited.layers().size(), unfinished);
+        note(run.getBranch(), run.getName(), run.getStopsList());
+      }
+    }
+    for (Subject subject : subjects.values()) {
+      long start = start(subject);
+      if (subject.goal > start) {
+        subject.stops.addAll(retained.forkPoints(subject.branch).subSet(start + 1, subject.goal));
+        catalog.rows(Table.PINS, subject.branch.getId() + Pins.MERGE).values().stream()
+            .map(Pin::getStamp)
+            .filter(
+                stamp ->
+                    stamp > Math.max(start, subject.branch.getForkedAt()) && stamp < subject.goal)
+            .forEach(subject.stops::add);
+      }
+    }
+    return plan();
+  }
+
+  /** Takes the partner to have, as of the stamp, each branch that has ever been sent. */
+  List<SyncPlan.Wave> forFiles(long since) {
+    for (Subject subject : subjects.values()) {
+      Branch branch = subject.branch;
+      boolean had =
+          branch.getParent() == 0
+              || (branch.getForkedAt() < since && SyncPins.everSent(catalog, branch));
+      if (since != 0 && subject.goal != 0 && had) {
+        if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
+          throw EXPIRED.because(
+              "stamp %d of '%s' is no longer kept; export without --since"
+                  .formatted(since, branch.getName()));
+        }
+        note(Runs.identity(cluster, branch), branch.getName(), List.of(since));
+      }
+    }
+    return plan();
+  }
+
+  private List<SyncPlan.Wave> plan() {
+    List<Subject> forksFirst = new ArrayList<>(subjects.values());
+    forksFirst.sort(Comparator.comparingInt(subject -> -subject.inherited.layers().size()));
+    for (Subject subject : forksFirst) {
+      if (subject.goal > subject.mirrored) {
+        subject.stops.add(subject.goal);
+      }
+      if (!subject.stops.isEmpty()) {
+        add(2 * subject.inherited.layers().size() + 1, Runs.whole(run(subject)));
+      }
+    }
+    return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
+  }
+
+  private Run.Builder run(Subject subject) {
+    Run.Builder run = Runs.describe(catalog, subject.branch).addAllStops(subject.stops);
+    if (subject.goal != 0) {
+      run.setName(subject.branch.getName());
+    }
+    long start = start(subject);
+    if (start != 0) {
+      return run.setBase(run.getBranch()).setBaseStamp(start);
+    } else if (subject.inherited.layers().isEmpty()) {
+      return run;
+    }
+    Subject parent = subject(subject.inherited.top().id());
+    long base = baseIn(parent, subject.inherited.stamp(), subject.stops.first());
+    if (base != subject.inherited.stamp()) {
+      // The parent of the run's copy would not tell its ancestors.
+      run.setDescent(new Descents(catalog).withAncestors(subject.branch));
+    }
+    return base == 0 ? run : run.setBase(Runs.identity(cluster, parent.branch)).setBaseStamp(base);
+  }
+
+  /**
+   * The fork point, if the partner has it or will. If the parent's copy has passed it, the nearest
+   * stamp that both sides have, and the difference travels too. Failing that, 0.
+   */
+  private long baseIn(Subject parent, long forkPoint, long firstStop) {
+    if (parent.held.contains(forkPoint)) {
+      return forkPoint;
+    } else if (forkPoint > start(parent) && (parent.goal == 0 || forkPoint <= parent.goal)) {
+      parent.stops.add(forkPoint);
+      return forkPoint;
+    }
+    return parent.held.headSet(firstStop).stream()
+        .filter(stamp -> retained.holds(parent.branch, stamp))
+        .min(Comparator.comparingLong(stamp -> Math.abs(stamp - forkPoint)))
+        .orElse(0L);
+  }
+
+  /** The stamp of its own that the branch's run goes on from; 0 if it has to start afresh. */
+  private long start(Subject subject) {
+    boolean moves = subject.goal != 0 && subject.mirrored != 0;
+    long last = moves ? subject.mirrored : subject.furthest;
+    boolean usable = last != 0 && (moves || subject.goal == 0 || last < subject.goal);
+    return usable && retained.holds(subject.branch, last) ? last : 0;
+  }
+
+  private boolean isWorthFinishing(Subject subject, Run run) {
+    Runs.check(run);
+    Subject base = find(run.getBase());
+    return (!Runs.isNamed(run) || (subject.goal != 0 && Runs.stamp(run) > subject.mirrored))
+        && (!run.hasBase() || (base != null && retained.holds(base.branch, run.getBaseStamp())))
+        && run.getStopsList().stream().allMatch(stop -> retained.holds(subject.branch, stop));
+  }
+
+  private void note(SourceBranch branch, String name, List<Long> published) {
+    Subject subject = find(branch);
+    if (subject != null && !published.isEmpty()) {
+      subject.held.addAll(published);
+      subject.furthest = Math.max(subject.furthest, published.getLast());
+      if (!name.isEmpty()) {
+        subject.mirrored = Math.max(subject.mirrored, published.getLast());
+      }
+    }
+  }
+
+  private void add(int wave, UnfinishedRun run) {
+    waves.computeIfAbsent(wave, unused -> SyncPlan.Wave.newBuilder()).addRuns(run);
+  }
+
+  private @Nullable Subject find(SourceBranch identity) {
+    Subject subject = subjects.get(identity.getId());
+    return subject != null && Runs.identity(cluster, subject.branch).equals(identity)
+        ? subject
+        : null;
+  }
+
+  private Subject subject(int id) {
+    return subjects.computeIfAbsent(
+        id,
+        unused -> {
+          Branch branch = Snapshots.branch(catalog, id);
+          return new Subject(branch, Snapshots.inherited(catalog, branch));
+        });
+  }
+}

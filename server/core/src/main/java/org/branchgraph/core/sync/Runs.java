@@ -1,0 +1,127 @@
+package org.branchgraph.core.sync;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.MessageLite;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import org.branchgraph.api.Descent;
+import org.branchgraph.api.Range;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.OldImports;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.view.View;
+
+/** Facts about runs. */
+final class Runs {
+  private static final int STOPS_MAX = 1_000_000;
+
+  private static final Table<Int64Value> PREDECESSORS =
+      new Table<>("predecessor", Int64Value.parser());
+
+  private Runs() {}
+
+  static long stamp(Run run) {
+    return run.getStopsList().getLast();
+  }
+
+  /** The first stop that has a version with this stamp. */
+  static long stopOf(List<Long> stops, long stamp) {
+    int found = Collections.binarySearch(stops, stamp);
+    return stops.get(found < 0 ? -found - 1 : found);
+  }
+
+  /** Its records have later stamps. */
+  static long since(Run run) {
+    return continues(run) ? run.getBaseStamp() : 0;
+  }
+
+  static boolean isNamed(Run run) {
+    return !run.getName().isEmpty();
+  }
+
+  /** Whether its base is an earlier stamp of the same branch. */
+  static boolean continues(Run run) {
+    return run.getBase().equals(run.getBranch());
+  }
+
+  static String mirrorName(String origin, Run run) {
+    return origin + "/" + run.getName();
+  }
+
+  /** What this cluster is called in runs and holdings; never 0. */
+  static long cluster(CatalogView catalog) {
+    return Hashing.xxh3_64().hashBytesToLong(Roster.clusterId(catalog).getBytes(UTF_8)) | 1;
+  }
+
+  /** The clusters that this one was restored from, directly or not. */
+  static List<Long> predecessors(CatalogView catalog) {
+    return catalog.rows(PREDECESSORS, "").values().stream().map(Int64Value::getValue).toList();
+  }
+
+  static void succeed(Catalog.Update update, long predecessor) {
+    update.put(PREDECESSORS, Long.toHexString(predecessor), Int64Value.of(predecessor));
+  }
+
+  static SourceBranch identity(long cluster, Branch branch) {
+    return SourceBranch.newBuilder()
+        .setCluster(cluster)
+        .setId(branch.getId())
+        .setForkedAt(branch.getForkedAt())
+        .build();
+  }
+
+  /** What every run of the branch says about it. */
+  static Run.Builder describe(CatalogView catalog, Branch branch) {
+    Descents descents = new Descents(catalog);
+    View inherited = Snapshots.inherited(catalog, branch);
+    // The partner may have a mirror's copy from chunks of format 1, under the mirror's own id.
+    boolean forksMirror =
+        !branch.getMirror()
+            && !inherited.layers().isEmpty()
+            && Snapshots.branch(catalog, inherited.top().id()).getMirror();
+    Descent descent = forksMirror ? descents.withAncestors(branch) : descents.of(branch);
+    return Run.newBuilder()
+        .setBranch(identity(cluster(catalog), branch))
+        .setDescent(descent.toBuilder().setRemainsKeptAfter(KeptRemains.after(catalog, branch)))
+        .addAllPredecessors(predecessors(catalog))
+        .setImportsKeptFrom(OldImports.keptFrom(catalog, branch));
+  }
+
+  /** The run with all its chunks yet to come. */
+  static UnfinishedRun whole(Run.Builder run) {
+    return UnfinishedRun.newBuilder().setRun(run).addMissing(Range.getDefaultInstance()).build();
+  }
+
+  /** A short name for a message, the same on every node. */
+  static String fingerprint(MessageLite message) {
+    return HexFormat.of()
+        .formatHex(Hashing.xxh3_128().hashBytesTo128Bits(message.toByteArray()).toByteArray());
+  }
+
+  static void check(Run run) {
+    boolean sound =
+        run.getStopsCount() > 0
+            && run.getStopsCount() <= STOPS_MAX
+            && run.hasBase() == run.getBaseStamp() > 0
+            && run.getStops(0) > Math.max(0, run.getBaseStamp())
+            && Comparators.isInStrictOrder(run.getStopsList(), Long::compare);
+    if (!sound) {
+      throw INVALID_ARGUMENT.because("a run's stamps must rise from its base");
+    } else if (run.hasDescent() && run.getDescent().getOwnCount() == 0) {
+      throw INVALID_ARGUMENT.because("a run's descent must say where its commits were made");
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package org.branchgraph.core.sync;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SettleResult;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/**
+ * Moves an origin's deliveries on, one round a call: places those that were waiting, erases what
+ * they replace, writes their spooled chunks, and publishes those that are complete.
+ */
+final class Settler {
+  private static final int RUNS_PER_ROUND = 1000;
+  private static final int RUNS_AT_ONCE = 128;
+  private static final int CHUNKS_PER_ROUND = 64;
+  private static final int CHUNKS_AT_ONCE = 4;
+  private static final int CHUNK_RECORDS = 10_000;
+  private static final int CHUNKS_PER_CATCH_UP = 8;
+
+  private record Spooled(Arrival arrival, ChunkReceipt receipt) {}
+
+  private final Gateway gateway;
+  private final Inbox inbox;
+  private final CatalogView catalog;
+  private final String origin;
+  private final List<Arrival> arrivals;
+  private final Deadline deadline;
+
+  Settler(Gateway gateway, String origin, Deadline deadline) {
+    this.gateway = gateway;
+    this.origin = origin;
+    this.deadline = deadline;
+    inbox = new Inbox(gateway);
+    catalog = gateway.catalog().refresh(deadline);
+    arrivals = Arrival.under(catalog, origin + "/");
+  }
+
+  SettleResult settle(List<Run> asked) {
+    SettleResult.Builder result = SettleResult.newBuilder();
+    if (publish() || erase() || drop() || place() || unspool() || catchUp()) {
+      return result.setMore(true).build();
+    }
+    for (Run run : asked) {
+      Runs.check(run);
+      result.addRuns(Arrival.of(catalog, origin, run).status());
+    }
+    return result.build();
+  }
+
+  private boolean publish() {
+    List<Arrival> complete =
+        some(each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty());
+    if (complete.isEmpty()) {
+      return false;
+    }
+    Parallel.map(
+        gateway.lane(),
+        complete,
+        RUNS_AT_ONCE,
+        each -> {
+          writer(each).finish(each.written(), deadline);
+          return Done.DONE;
+        });
+    List<Branch> branches =
+        complete.stream()
+            .map(each -> Snapshots.branch(catalog, each.delivery().getLayer()))
+            .toList();
+    long settledAt = new Snapshots(gateway).settle(branches, deadline);
+    return book(complete, (bookings, each) -> bookings.publish(each, settledAt));
+  }
+
+  private boolean erase() {
+    List<Arrival> erasing = some(each -> each.isPlaced() && each.delivery().getErasing());
+    erasing.forEach(each -> writer(each).erase(deadline));
+    return book(erasing, Bookings::erased);
+  }
+
+  private boolean drop() {
+    return book(
+        some(Settler::isPointless),
+        (bookings, each) -> {
+          if (isPointless(bookings.current(each))) {
+            bookings.drop(each);
+          }
+        });
+  }
+
+  /** A run that brings a mirror what it is owed has that verdict too. */
+  private static boolean isPointless(Arrival arrival) {
+    Verdict verdict = arrival.verdict();
+    return !verdict.isWanted() && !(verdict instanceof Verdict.Owed);
+  }
+
+  private boolean place() {
+    return book(
+        some(Settler::isPlaceable),
+        (bookings, seen) -> {
+          Arrival arrival = bookings.current(seen);
+          if (isPlaceable(arrival)) {
+            bookings.place(arrival, arrival.verdict(), arrival.missing().isEmpty());
+          }
+        });
+  }
+
+  private static boolean isPlaceable(Arrival arrival) {
+    return arrival.delivery().getSpool() != 0
+        && !arrival.isPlaced()
+        && Bookings.mayPlace(arrival.catalog(), arrival.verdict(), arrival.missing().isEmpty());
+  }
+
+  private boolean unspool() {
+    List<Spooled> due = new ArrayList<>();
+    for (Arrival arrival : some(each -> each.delivery().getSpool() != 0 && each.isWritable())) {
+      arrival.spooled().stream()
+          .filter(
+              receipt -> !arrival.has(arrival.delivery().getEpoch(), Span.of(receipt.getSpan())))
+          .forEach(receipt -> due.add(new Spooled(arrival, receipt)));
+    }
+    // Callers that settle at the same time then mostly take different chunks.
+    Collections.shuffle(due, gateway.lane().random());
+    List<Spooled> round = due.stream().limit(CHUNKS_PER_ROUND).toList();
+    inbox.receive(Parallel.map(gateway.lane(), round, CHUNKS_AT_ONCE, this::unspool), deadline);
+    return !due.isEmpty();
+  }
+
+  /** A run whose chunk can never be written must not hold up the origin's others for ever. */
+  private Optional<Inbox.Stored> unspool(Spooled spooled) {
+    try {
+      return inbox.unspool(spooled.arrival(), spooled.receipt(), deadline);
+    } catch (Failure failure) {
+      if (!failure.isTransient()) {
+        book(List.of(spooled.arrival()), Bookings::drop);
+      }
+      throw failure;
+    }
+  }
+
+  private boolean catchUp() {
+    List<Copies.Held> owing =
+        Copies.under(catalog, origin).stream()
+            .filter(each -> !each.copy().getOwedTo().isEmpty())
+            .limit(CHUNKS_PER_ROUND)
+            .toList();
+    Parallel.map(
+        gateway.lane(),
+        // Two that owe the same mirror would take it from each other in turn.
+        List.copyOf(
+            owing.stream()
+                .collect(
+                    Collectors.toMap(
+                        each -> each.copy().getOwedTo(), each -> each, (a, b) -> a, TreeMap::new))
+                .values()),
+        CHUNKS_AT_ONCE,
+        each -> {
+          catchUp(each);
+          return Done.DONE;
+        });
+    return !owing.isEmpty();
+  }
+
+  /** Syncs a mirror from a hidden copy of a later state, as if that were the source. */
+  private void catchUp(Copies.Held owing) {
+    String name = owing.copy().getOwedTo();
+    Branch holder = catalog.branchNamed(name);
+    Copies.Held mirror = holder == null ? null : Copies.at(catalog, holder.getId());
+    SourceBranch source = owing.copy().getSource();
+    if (mirror == null
+        || !mirror.copy().getSource().equals(source)
+        || mirror.last() >= owing.last()) {
+      book(List.of(owing), Bookings::review);
+      return;
+    }
+    Run.Builder run =
+        Run.newBuilder()
+            .setBranch(source)
+            .setName(name.substring(origin.length() + 1))
+            .setBase(source)
+            .setBaseStamp(mirror.last())
+            .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
+            .addStops(owing.last());
+    if (owing.branch().hasDescent()) {
+      run.setDescent(owing.branch().getDescent());
+    }
+    Arrival arrival = Arrival.of(catalog, origin, run.build());
+    if (!arrival.isPlaced()) {
+      book(List.of(arrival), (bookings, seen) -> bookings.takeOver(seen, mirror.layer()));
+      arrival = arrival.in(gateway.catalog().view());
+    }
+    if (arrival.isWritable()) {
+      copy(owing, arrival);
+    }
+  }
+
+  private void copy(Copies.Held owing, Arrival arrival) {
+    RunWriter writer = writer(arrival);
+    View state = Snapshots.view(catalog, owing.branch(), owing.last());
+    View base = writer.base();
+    long since = arrival.run().getBaseStamp();
+    Cutter cutter =
+        new Cutter(
+            gateway, new Lookups(gateway), base, since, List.of(owing.last()), stop -> state);
+    List<Span> missing = new ArrayList<>(arrival.missing());
+    List<Optional<Inbox.Stored>> stored = new ArrayList<>();
+    while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {
+      Span span = missing.removeLast();
+      Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline);
+      ChunkReceipt receipt = writer.write(cut.span(), cut.cargo(), deadline);
+      stored.add(Optional.of(new Inbox.Stored(arrival, receipt)));
+      if (!cut.span().equals(span)) {
+        missing.add(Spans.between(cut.span().getTo(), span.getTo()));
+      }
+    }
+    inbox.receive(stored, deadline);
+  }
+
+  private List<Arrival> some(Predicate<Arrival> due) {
+    return arrivals.stream().filter(due).limit(RUNS_PER_ROUND).toList();
+  }
+
+  private RunWriter writer(Arrival arrival) {
+    return new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery());
+  }
+
+  /** Returns whether there was anything to book. */
+  private <T> boolean book(List<T> items, BiConsumer<Bookings, T> step) {
+    if (!items.isEmpty()) {
+      Inbox.book(
+          gateway,
+          items.size(),
+          deadline,
+          bookings -> items.forEach(each -> step.accept(bookings, each)));
+    }
+    return !items.isEmpty();
+  }
+}

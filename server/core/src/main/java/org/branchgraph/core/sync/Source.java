@@ -1,0 +1,250 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.branchgraph.api.CutChunk;
+import org.branchgraph.api.CutChunkList;
+import org.branchgraph.api.CutRequest;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.PlanRequest;
+import org.branchgraph.api.Released;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.core.branch.ForeignStamps;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** The source's end of sync. It keeps nothing but pins. */
+final class Source {
+  private static final int CHUNK_RECORDS_DEFAULT = 10_000;
+  private static final int PIECES_AT_ONCE_MIN = 8;
+
+  /** A piece may turn out to take some megabytes, however small those before it were. */
+  private static final int PIECES_AT_ONCE_MAX =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), PIECES_AT_ONCE_MIN, 128);
+
+  private static final int CARGO_BYTES_AT_ONCE = 4 << 20;
+  private static final int PIECES_MAX = 1024;
+  private static final int REPLY_BYTES = 4 << 20;
+
+  private record Packed(CutChunk chunk, int cargoBytes) {}
+
+  private final Gateway gateway;
+  private final Snapshots snapshots;
+
+  Source(Gateway gateway) {
+    this.gateway = gateway;
+    snapshots = new Snapshots(gateway);
+  }
+
+  SyncPlan plan(PlanRequest request, Deadline deadline) {
+    List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
+    if (request.getSince() != 0) {
+      gateway.views().requirePast(request.getSince());
+    }
+    overtakePredecessors(request.getHoldings(), deadline);
+    List<NamedSnapshot> goals = snapshots.latest(branches, deadline);
+    awaitClock(goals);
+    // A fork made during the barrier should be among the stops.
+    gateway.catalog().refresh(deadline);
+    return Retries.update(gateway, deadline, update -> plan(update, request, goals));
+  }
+
+  /**
+   * A shard's stamps can run ahead of the clock, as after an election. A mirror never goes back, so
+   * the next branch of a name, on whatever shard, must not be sent at a lower stamp than this one.
+   */
+  private void awaitClock(List<NamedSnapshot> goals) {
+    CatalogView catalog = gateway.catalog().view();
+    long highest =
+        goals.stream()
+            .map(NamedSnapshot::getSnapshot)
+            .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
+            .mapToLong(Snapshot::getStamp)
+            .reduce(0, Math::max);
+    gateway.lane().sleep(Math.max(0, highest - gateway.clock().now()) / Stamps.MILLISECOND);
+  }
+
+  private SyncPlan plan(Catalog.Update update, PlanRequest request, List<NamedSnapshot> goals) {
+    CatalogView catalog = update.unguarded();
+    Retained retained = new Retained(update);
+    for (NamedSnapshot goal : goals) {
+      Snapshot snapshot = goal.getSnapshot();
+      if (!retained.holds(Snapshots.branch(catalog, snapshot.getBranch()), snapshot.getStamp())) {
+        throw UNAVAILABLE.because("planning the sync took longer than retention; try again");
+      }
+    }
+    SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
+    if (request.getBackup()) {
+      planBackup(update, retained, request, plan);
+    } else {
+      Planner planner = new Planner(catalog, retained, Runs.cluster(catalog), goals);
+      plan.addAllWaves(
+          request.hasHoldings()
+              ? planner.forPartner(request.getHoldings())
+              : planner.forFiles(request.getSince()));
+    }
+    SyncPins pins = new SyncPins(update, request.getHoldings());
+    plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
+    return plan.build();
+  }
+
+  private void planBackup(
+      Catalog.Update update, Retained retained, PlanRequest request, SyncPlan.Builder plan) {
+    CatalogView catalog = update.unguarded();
+    List<NamedSnapshot> goals = plan.getGoalsList();
+    ManifestWriter listed = new ManifestWriter(catalog, goals, gateway.clock().now());
+    BackupContents earlier = BackupLog.at(catalog, request.getSince());
+    BackupPlanner planner = new BackupPlanner(catalog, retained, earlier, goals, listed.kept());
+    long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
+    Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
+    BackupLog.add(update, manifest.getStamp(), since, planner.contents());
+    plan.addAllWaves(planner.waves()).setManifest(manifest);
+  }
+
+  /** A mirror never goes back, and that of the cluster which this one replaces may be far ahead. */
+  private void overtakePredecessors(Holdings holdings, Deadline deadline) {
+    List<Long> predecessors = Runs.predecessors(gateway.catalog().view());
+    holdings.getBranchesList().stream()
+        .filter(held -> predecessors.contains(held.getBranch().getCluster()))
+        .flatMap(held -> held.getPublishedList().stream())
+        .max(Long::compare)
+        .ifPresent(stamp -> ForeignStamps.overtake(gateway, stamp, deadline));
+  }
+
+  Released release(Holdings holdings, Deadline deadline) {
+    return release(
+        deadline,
+        update ->
+            new SyncPins(update, holdings)
+                .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
+  }
+
+  Released forget(String partner, ClientChange change) {
+    Receipt receipt =
+        change.make(
+            update -> {
+              int pins = SyncPins.releaseAll(change, update, partner);
+              return Receipt.newBuilder()
+                  .setReply(Released.newBuilder().setPins(pins).build().toByteString());
+            });
+    return Protos.parse(Released.parser(), receipt.getReply());
+  }
+
+  private Released release(Deadline deadline, Function<Catalog.Update, Integer> pins) {
+    gateway.catalog().refresh(deadline);
+    return Released.newBuilder().setPins(Retries.update(gateway, deadline, pins)).build();
+  }
+
+  CutChunkList cut(CutRequest request, Deadline deadline) {
+    if (request.getPiecesCount() == 0 || request.getChunkSize() < 0) {
+      throw INVALID_ARGUMENT.because("ask for at least one piece, in chunks of below 2^31 records");
+    }
+    int records = request.getChunkSize() == 0 ? CHUNK_RECORDS_DEFAULT : request.getChunkSize();
+    List<CutRequest.Piece> pieces = request.getPiecesList().stream().limit(PIECES_MAX).toList();
+    List<Snapshot> read = new ArrayList<>();
+    for (CutRequest.Piece piece : pieces) {
+      Run run = piece.getRun();
+      Runs.check(run);
+      run.getStopsList().forEach(stop -> read.add(Snapshots.of(run.getBranch().getId(), stop)));
+      if (run.hasBase()) {
+        read.add(Snapshots.of(run.getBase().getId(), run.getBaseStamp()));
+      }
+    }
+    return snapshots.reading(read, deadline, catalog -> cut(catalog, pieces, records, deadline));
+  }
+
+  /** The more pieces are cut side by side, the more look-ups in their parent they share. */
+  private CutChunkList cut(
+      CatalogView catalog, List<CutRequest.Piece> pieces, int records, Deadline deadline) {
+    CutChunkList.Builder reply = CutChunkList.newBuilder();
+    Lookups lookups = new Lookups(gateway);
+    long bytes = 0;
+    long cargoBytes = 0;
+    for (int done = 0; done < pieces.size(); done = reply.getChunksCount()) {
+      long fitting = (long) done * CARGO_BYTES_AT_ONCE / (cargoBytes + 1);
+      int width = Math.clamp(fitting, PIECES_AT_ONCE_MIN, PIECES_AT_ONCE_MAX);
+      for (Packed packed :
+          Parallel.map(
+              gateway.lane(),
+              pieces.subList(done, Math.min(pieces.size(), done + width)),
+              width,
+              each -> cut(catalog, lookups, each, records, deadline))) {
+        reply.addChunks(packed.chunk());
+        bytes += packed.chunk().getChunk().size();
+        cargoBytes += packed.cargoBytes();
+        if (bytes >= REPLY_BYTES) {
+          return reply.build();
+        }
+      }
+    }
+    return reply.build();
+  }
+
+  private Packed cut(
+      CatalogView catalog,
+      Lookups lookups,
+      CutRequest.Piece piece,
+      int records,
+      Deadline deadline) {
+    Run run = piece.getRun();
+    Branch branch = branch(catalog, run.getBranch());
+    View base =
+        run.hasBase()
+            ? Snapshots.view(catalog, branch(catalog, run.getBase()), run.getBaseStamp())
+            : Delta.NOTHING;
+    Span span = Bounds.span(piece.getRange());
+    Cutter.Cut cut =
+        new Cutter(
+                gateway,
+                lookups,
+                base,
+                Runs.since(run),
+                run.getStopsList(),
+                stop -> Snapshots.view(catalog, branch, stop))
+            .cut(span, records, deadline);
+    CutChunk.Builder chunk =
+        CutChunk.newBuilder()
+            .setChunk(
+                gateway
+                    .lane()
+                    .offload(() -> ChunkFormat.write(run, cut.span(), cut.cargo()))
+                    .await())
+            .setRecords(cut.cargo().getRecordsCount());
+    if (!cut.span().equals(span)) {
+      chunk.setRest(piece.getRange().toBuilder().setFrom(cut.span().getTo()));
+    }
+    return new Packed(chunk.build(), cut.cargo().getSerializedSize());
+  }
+
+  private static Branch branch(CatalogView catalog, SourceBranch identity) {
+    Branch branch = Snapshots.branch(catalog, identity.getId());
+    if (!Runs.identity(Runs.cluster(catalog), branch).equals(identity)) {
+      throw NOT_FOUND.because("the run is of another cluster's branch, or of one that is gone");
+    }
+    return branch;
+  }
+}

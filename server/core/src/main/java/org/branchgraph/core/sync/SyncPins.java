@@ -1,0 +1,167 @@
+package org.branchgraph.core.sync;
+
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Stamps;
+
+/**
+ * The stamps that a source keeps readable for one partner, or for files: each run's last stamp,
+ * which is the next run's base, its other stamps while it is under way, and those that the partner
+ * has forked or merged, which are bases when its work comes back.
+ */
+final class SyncPins {
+  private static final String OWNER = "/sync/";
+  private static final String FILES = "files/";
+  private static final String RESTORED = "restored/";
+  private static final String BASE = "base/";
+  private static final String STOP = "stop/";
+
+  /** A branch, a partner's id, a kind and a stamp. */
+  private static final Pattern KEY =
+      Pattern.compile("\\d+" + OWNER + "(.+)/\\w+/\\w+", Pattern.DOTALL);
+
+  /** Nothing says which exports were applied, or by how many partners. */
+  private static final int EXPORTS_KEPT = 4;
+
+  /** A younger pin may belong to a run that the partner has not heard of yet. */
+  private static final long GRACE = 3600 * Stamps.SECOND;
+
+  private final Catalog.Update update;
+  private final Holdings holdings;
+  private final String infix;
+
+  /** Holdings of no cluster stand for files. */
+  SyncPins(Catalog.Update update, Holdings holdings) {
+    this.update = update;
+    this.holdings = holdings;
+    Limits.checkName("origin", holdings.getOrigin());
+    infix =
+        OWNER
+            + (isForFiles()
+                ? FILES
+                : Long.toHexString(holdings.getCluster()) + "." + holdings.getOrigin() + "/");
+  }
+
+  static boolean everSent(CatalogView catalog, Branch branch) {
+    return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+  }
+
+  /** Whether this is the key of a pin for a partner that is synced directly. */
+  static boolean isForPartner(String key) {
+    return Pins.isOwnedBy(key, OWNER) && !Pins.isOwnedBy(key, OWNER + FILES);
+  }
+
+  /** The original may have gone on, and then its partners' forks last agree with it here. */
+  static void pinRestored(Catalog.Update update, int branch, long stamp) {
+    String key = branch + OWNER + RESTORED + BASE + HexFormat.of().toHexDigits(stamp);
+    update.put(Table.PINS, key, Pins.of(branch, stamp));
+  }
+
+  /** The pins of each partner, by its id and then by their keys. */
+  static SortedMap<String, Map<String, Pin>> byPartner(CatalogView catalog) {
+    SortedMap<String, Map<String, Pin>> partners = new TreeMap<>();
+    for (Map.Entry<String, Pin> pin : catalog.rows(Table.PINS, "").entrySet()) {
+      Matcher key = KEY.matcher(pin.getKey());
+      if (key.matches()) {
+        partners
+            .computeIfAbsent(key.group(1), id -> new TreeMap<>())
+            .put(key.group(), pin.getValue());
+      }
+    }
+    return partners;
+  }
+
+  /** Returns how many pins went. */
+  static int releaseAll(ClientChange change, Catalog.Update update, String partner) {
+    Set<String> keys = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).keySet();
+    keys.forEach(key -> change.requireUnchanged(update, Table.PINS, key));
+    keys.forEach(key -> update.remove(Table.PINS, key));
+    return keys.size();
+  }
+
+  void pin(Run run) {
+    int branch = run.getBranch().getId();
+    run.getStopsList().forEach(stop -> put(branch, stop == Runs.stamp(run) ? BASE : STOP, stop));
+    if (run.hasBase() && !Runs.continues(run)) {
+      put(run.getBase().getId(), STOP, run.getBaseStamp());
+    } else if (run.hasBase()) {
+      put(branch, BASE, run.getBaseStamp());
+    }
+  }
+
+  /** Returns how many pins went. */
+  int releaseSuperseded(long cluster, long now) {
+    Set<Pin> needed = new HashSet<>();
+    Map<Integer, Long> furthest = new HashMap<>();
+    for (HeldBranch held : holdings.getBranchesList()) {
+      if (held.getBranch().getCluster() == cluster && held.getPublishedCount() > 0) {
+        long last = held.getPublishedList().getLast();
+        furthest.merge(held.getBranch().getId(), last, Math::max);
+        if (!held.getName().isEmpty()) {
+          needed.add(Pins.of(held.getBranch().getId(), last));
+        }
+      }
+    }
+    for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
+      Run run = unfinished.getRun();
+      needed.add(Pins.of(run.getBase().getId(), run.getBaseStamp()));
+      run.getStopsList().forEach(stop -> needed.add(Pins.of(run.getBranch().getId(), stop)));
+    }
+    Map<String, Pin> mine =
+        Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), key -> Pins.isOwnedBy(key, infix));
+    Set<GlobalSnapshot> bases = Set.copyOf(holdings.getBasesList());
+    Descents descents = new Descents(update.unguarded());
+    Map<Integer, Integer> newer = new HashMap<>();
+    long recent = Ages.at(update.unguarded(), now).ago(GRACE);
+    int released = 0;
+    for (Map.Entry<String, Pin> entry : List.copyOf(mine.entrySet()).reversed()) {
+      Pin pin = entry.getValue();
+      boolean kept =
+          entry.getKey().contains(infix + BASE)
+              && (isForFiles()
+                  ? newer.merge(pin.getBranch(), 1, Integer::sum) <= EXPORTS_KEPT
+                  : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
+      if (!kept
+          && !needed.contains(pin)
+          && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
+        update.remove(Table.PINS, entry.getKey());
+        released++;
+      }
+    }
+    return released;
+  }
+
+  private boolean isForFiles() {
+    return holdings.getCluster() == 0;
+  }
+
+  private void put(int branch, String kind, long stamp) {
+    String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp);
+    if (update.get(Table.PINS, key) == null) {
+      update.put(Table.PINS, key, Pins.of(branch, stamp));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package org.branchgraph.core.sync;
+
+import java.util.Comparator;
+import java.util.List;
+import org.branchgraph.api.Run;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.jspecify.annotations.Nullable;
+
+/** What a partner can do with a run, given the copies that it has published. */
+sealed interface Verdict {
+  /** There is nothing in it that the partner needs. */
+  record Published() implements Verdict {}
+
+  /** A hidden copy has it all, and the mirror is being brought up to that. */
+  record Owed() implements Verdict {}
+
+  /** The mirror's name belongs to something else. */
+  record Clash(String reason) implements Verdict {}
+
+  /** The mirror has moved past its base, and no copy holds that stamp. */
+  record Overtaken(String reason) implements Verdict {}
+
+  /** Its base is not there yet. */
+  record Early() implements Verdict {}
+
+  /** It goes on top of this copy. */
+  record Extend(Copies.Held copy) implements Verdict {}
+
+  /** It makes a new copy, forked from this one if it has a base. */
+  record Found(Copies.@Nullable Held parent) implements Verdict {}
+
+  /** Whether its chunks are worth keeping. */
+  default boolean isWanted() {
+    return this instanceof Early || this instanceof Extend || this instanceof Found;
+  }
+
+  static Verdict on(CatalogView catalog, String origin, Run run) {
+    String name = Runs.mirrorName(origin, run);
+    Branch holder = Runs.isNamed(run) ? catalog.branchNamed(name) : null;
+    Copies.Held mirror = holder == null ? null : Copies.at(catalog, holder.getId());
+    if (holder != null && mirror == null) {
+      return new Clash("'" + name + "' exists and is no mirror; delete it, or sync with --as");
+    } else if (mirror != null && !mirror.yieldsTo(run.getBranch(), run.getPredecessorsList())) {
+      return new Clash("'" + name + "' mirrors another cluster; delete it, or sync with --as");
+    }
+    List<Copies.Held> copies = Copies.of(catalog, origin, run.getBranch());
+    boolean behind = Runs.isNamed(run) && (mirror == null || mirror.last() < Runs.stamp(run));
+    if (!behind && isSpare(run, copies)) {
+      return new Published();
+    } else if (behind && copies.stream().anyMatch(each -> owes(each, run))) {
+      return new Owed();
+    } else if (!run.hasBase()) {
+      return new Found(null);
+    }
+    boolean sameBranch = mirror != null && mirror.copy().getSource().equals(run.getBranch());
+    Verdict verdict = onBase(catalog, origin, run, sameBranch ? mirror : null);
+    boolean baseMissing = verdict instanceof Early && Runs.continues(run);
+    if (baseMissing && mirror != null && sameBranch && mirror.last() > run.getBaseStamp()) {
+      return new Overtaken(
+          ("'%s' is at stamp %d, and does not hold this set's base %d; export again with"
+                  + " --since %2$d")
+              .formatted(name, mirror.last(), run.getBaseStamp()));
+    }
+    return verdict;
+  }
+
+  private static Verdict onBase(
+      CatalogView catalog, String origin, Run run, Copies.@Nullable Held mirror) {
+    List<Copies.Held> bases =
+        Copies.of(catalog, origin, run.getBase()).stream()
+            .filter(each -> each.has(run.getBaseStamp()))
+            .sorted(Comparator.comparing(Copies.Held::isHidden))
+            .toList();
+    for (Copies.Held base : bases) {
+      // A run that nobody asked for by name never moves a mirror.
+      boolean mayMove =
+          mirror == null
+              ? base.isHidden() && base.copy().getOwedTo().isEmpty()
+              : base.layer() == mirror.layer();
+      if (mayMove && Runs.continues(run) && base.last() == run.getBaseStamp()) {
+        return new Extend(base);
+      }
+    }
+    return bases.isEmpty() ? new Early() : new Found(bases.getFirst());
+  }
+
+  /** Whether forks can do without it, given that the mirror can. */
+  private static boolean isSpare(Run run, List<Copies.Held> copies) {
+    List<Long> forkPoints =
+        run.getStopsList().subList(0, run.getStopsCount() - (Runs.isNamed(run) ? 1 : 0));
+    return (Runs.isNamed(run) && Runs.continues(run))
+        || forkPoints.stream().allMatch(stop -> copies.stream().anyMatch(each -> each.has(stop)));
+  }
+
+  private static boolean owes(Copies.Held copy, Run run) {
+    return !copy.copy().getOwedTo().isEmpty() && run.getStopsList().stream().allMatch(copy::has);
+  }
+}

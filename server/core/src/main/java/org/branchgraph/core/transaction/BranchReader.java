@@ -1,0 +1,74 @@
+package org.branchgraph.core.transaction;
+
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.GetRequest;
+import org.branchgraph.core.view.InheritedRead;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.ViewReader;
+
+/** The layers of a branch that can be written, for transactions that choose their own stamp. */
+final class BranchReader {
+  private final Catalog catalog;
+  private final ViewReader reader;
+  private final Branch opened;
+  private Branch present;
+
+  /** The version of the catalog that the present row is from. */
+  private long version = -1;
+
+  BranchReader(Catalog catalog, ViewReader reader, Branch branch) {
+    this.catalog = catalog;
+    this.reader = reader;
+    opened = branch;
+    present = branch;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  ViewReader reader() {
+    return reader;
+  }
+
+  int id() {
+    return opened.getId();
+  }
+
+  /** Its present row, since a reader that waits must notice a large merge that was decided late. */
+  Branch branch() {
+    CatalogView map = catalog.view();
+    if (map.version() != version) {
+      version = map.version();
+      Branch row = map.branch(id());
+      present = row != null && row.getForkedAt() == opened.getForkedAt() ? row : opened;
+    }
+    return present;
+  }
+
+  GetRequest.Builder own(long stamp, int limit, boolean content) {
+    return GetRequest.newBuilder()
+        .setLayer(id())
+        .setStamp(stamp)
+        .setLimit(limit)
+        .setContent(content);
+  }
+
+  InheritedRead inherited(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    List<Layer> below = reader.below(catalog.view(), opened);
+    return reader.inherited(below, spans, limit, content, deadline);
+  }
+
+  boolean hasShardsAtMost(int most) {
+    return catalog.view().firstShardsOf(id(), most + 1).size() <= most;
+  }
+
+  boolean isWide() {
+    return catalog.view().onlyShardOf(id()) == null;
+  }
+}

@@ -1,0 +1,168 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.INTERNAL;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Outcomes;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Stamped;
+import org.branchgraph.core.transaction.Participants.Share;
+
+/**
+ * Drives one commit to its end. No request is ever sent twice: an attempt with no answer is settled
+ * first, and only one that certainly failed is followed by another. So any failure but {@code
+ * OUTCOME_UNKNOWN} means that nothing was committed.
+ */
+final class Committer {
+  /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
+  private static final int FEW_SHARDS = 32;
+
+  private static final long PART_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
+
+  private final Router router;
+  private final Outcomes outcomes;
+  private final ReplicaRoom room;
+  private final Deadline deadline;
+  private int attempts;
+  private int unanswered;
+
+  /** What all of a lane's commits share. */
+  record Factory(Router router, Outcomes outcomes, ReplicaRoom room) {
+    Committer until(Deadline deadline) {
+      return new Committer(router, outcomes, room, deadline);
+    }
+  }
+
+  private Committer(Router router, Outcomes outcomes, ReplicaRoom room, Deadline deadline) {
+    this.router = router;
+    this.outcomes = outcomes;
+    this.room = room;
+    this.deadline = deadline;
+  }
+
+  long commit(CommitRequest.Builder whole) {
+    for (int tries = 0; ; tries++) {
+      try {
+        return router.routed(
+            deadline, map -> attempt(split(map, whole.setAttempt(++attempts).build())));
+      } catch (Failure failure) {
+        if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
+          throw failure;
+        }
+        deadline.backOff(tries, failure);
+      }
+    }
+  }
+
+  private List<Share> split(CatalogView map, CommitRequest whole) {
+    return new Work(deadline)
+        .compute(
+            (long) Weights.ENTRY * whole.getRecordCount(),
+            () -> requireSmallEnough(Participants.split(map, whole)));
+  }
+
+  private long attempt(List<Share> parts) {
+    return room.withRoomFor(parts, deadline, () -> send(parts));
+  }
+
+  private long send(List<Share> parts) {
+    // Send nothing until every shard has a leader, so that a minority's refusal is certain.
+    if (parts.size() > 1) {
+      parts.forEach(part -> router.lastLeaderOf(part.shard()));
+    }
+    String[] leaders = new String[parts.size()];
+    for (int i = 0; i < leaders.length; i++) {
+      leaders[i] = router.liveLeaderOf(parts.get(i).shard(), deadline);
+    }
+    if (deadline.passed()) {
+      throw UNAVAILABLE.because("the commit could not be sent in time; try again");
+    }
+    List<Promise<Stamped>> replies = new ArrayList<>(leaders.length);
+    int tries = unanswered + (leaders.length > FEW_SHARDS ? 2 : 0);
+    for (int i = 0; i < leaders.length; i++) {
+      Share part = parts.get(i);
+      Deadline patience = router.oneTry(deadline, tries, part.request());
+      replies.add(
+          router.send(leaders[i], part.shard(), ShardCalls.COMMIT, part.request(), patience));
+    }
+    return leaders.length == 1 && replies.getFirst().settle() == null
+        ? replies.getFirst().await().getStamp()
+        : conclude(
+            new Attempt(parts.getFirst().request().getId(), attempts),
+            parts.stream().map(Share::shard).toList(),
+            replies);
+  }
+
+  private static List<Share> requireSmallEnough(List<Share> parts) {
+    for (int i = 0; i < parts.size(); i++) {
+      int bytes = parts.get(i).request().getSerializedSize();
+      if (bytes > PART_BYTES_MAX) {
+        throw INVALID_ARGUMENT.because(
+            "the commit writes %d MiB to one shard, and the limit is %d; split it"
+                .formatted(bytes >> 20, PART_BYTES_MAX >> 20));
+      }
+    }
+    return parts;
+  }
+
+  private long conclude(Attempt attempt, List<Integer> shards, List<Promise<Stamped>> replies) {
+    long stamp = 0;
+    Failure refusal = null;
+    List<Integer> involved = new ArrayList<>(shards.size());
+    boolean unknown = false;
+    for (int i = 0; i < replies.size(); i++) {
+      Failure failure = replies.get(i).settle();
+      if (failure == null) {
+        stamp = Math.max(stamp, replies.get(i).await().getStamp());
+      } else if (failure.kind() == NO_REPLY || failure.kind() == INTERNAL) {
+        unknown = true;
+      } else {
+        boolean tellsMore = refusal == null || refusal.isTransient() || failure.kind() == CONFLICT;
+        refusal = tellsMore ? failure : refusal;
+        continue;
+      }
+      involved.add(shards.get(i));
+    }
+    if (refusal != null) {
+      outcomes.announce(attempt.decided(0), involved);
+      throw refusal;
+    } else if (unknown) {
+      return settle(attempt, shards);
+    } else if (shards.size() > 1) {
+      outcomes.announce(attempt.decided(stamp), shards);
+    }
+    return stamp;
+  }
+
+  private long settle(Attempt attempt, List<Integer> shards) {
+    unanswered++;
+    long stamp;
+    try {
+      stamp = outcomes.settle(attempt, shards, attempt.id().getSent(), deadline);
+    } catch (Failure failure) {
+      throw OUTCOME_UNKNOWN.because(
+          "the commit was sent, but its fate is not known yet (%s); resolve it to find out"
+              .formatted(failure.getMessage()));
+    }
+    if (stamp == 0) {
+      throw WRONG_REPLICA.because("the commit was lost with its shard's leader; try again");
+    }
+    return stamp;
+  }
+}

@@ -1,0 +1,122 @@
+package org.branchgraph.core.transaction;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
+
+/** Finds the newest stamp at which this side of a partition can serve a branch. */
+final class Fallbacks {
+  /** Asking all shards of a huge branch would make one failure cost nodes squared. */
+  private static final int SHARDS_SAMPLED = 32;
+
+  private static final int NAMED_MAX = 16;
+  private static final long POLL_MILLIS = 200;
+  private static final long KEPT_MILLIS = 700;
+
+  /**
+   * What the replicas within reach offer.
+   *
+   * @param stamp the newest that they serve; 0 if there is none
+   * @param cutOff the network is why there is no newer one
+   */
+  record Offer(long stamp, boolean cutOff) {}
+
+  private final Rpc rpc;
+  private final Router router;
+  private final Catalog catalog;
+  private final Map<Integer, Promise<Offer>> recentPolls = new LinkedHashMap<>();
+
+  Fallbacks(Rpc rpc, Router router, Catalog catalog) {
+    this.rpc = rpc;
+    this.router = router;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Its stamp serves the spans, and probably the rest of the layer.
+   *
+   * @param recent if the spans' own shards are below this stamp, a cut elsewhere in the layer may
+   *     be what holds them back, through a prepare that cannot be decided
+   */
+  Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
+    Set<Integer> needed = new LinkedHashSet<>();
+    spans.forEach(span -> needed.add(catalog.view().shardAt(span.position(layer)).getId()));
+    List<Promise<Offer>> required = needed.stream().map(this::poll).toList();
+    List<Promise<Offer>> sampled =
+        catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
+            .map(Shard::getId)
+            .map(this::poll)
+            .toList();
+    long stamp = Long.MAX_VALUE;
+    boolean cutOff = false;
+    for (Promise<Offer> poll : required) {
+      Offer offer = poll.await(deadline, "a replica");
+      cutOff |= offer.cutOff();
+      stamp = Math.min(stamp, offer.stamp());
+    }
+    boolean heldBack = stamp < recent;
+    for (Promise<Offer> poll : sampled) {
+      Offer offer = poll.await(deadline, "a replica");
+      cutOff |= heldBack && offer.cutOff();
+      stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
+    }
+    return new Offer(stamp, cutOff);
+  }
+
+  /** The client addresses of some replicas that were just wanted, and are out of reach. */
+  List<String> unreached() {
+    return recentPolls.keySet().stream()
+        .flatMap(shard -> router.members(shard).stream())
+        .filter(node -> !rpc.reaches(node))
+        .distinct()
+        .map(catalog.view()::clientAddress)
+        .filter(Objects::nonNull)
+        .limit(NAMED_MAX)
+        .toList();
+  }
+
+  private Promise<Offer> poll(int shard) {
+    Promise<Offer> poll = recentPolls.get(shard);
+    if (poll == null) {
+      poll = rpc.lane().spawn(() -> ask(shard));
+      recentPolls.put(shard, poll);
+      rpc.lane().schedule(KEPT_MILLIS, () -> recentPolls.remove(shard));
+    }
+    return poll;
+  }
+
+  /** A replica that can be reached but does not answer is only slow, and proves no partition. */
+  private Offer ask(int shard) {
+    Deadline deadline = rpc.lane().deadline(POLL_MILLIS);
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    Map<String, Promise<ReplicaStatus>> replies = new LinkedHashMap<>();
+    for (String node : router.members(shard)) {
+      replies.put(node, router.send(node, shard, ShardCalls.STATUS, request, deadline));
+    }
+    long best = 0;
+    boolean cutOff = true;
+    for (Map.Entry<String, Promise<ReplicaStatus>> reply : replies.entrySet()) {
+      if (reply.getValue().settle() == null) {
+        ReplicaStatus status = reply.getValue().await();
+        best = Math.max(best, status.getSafe());
+        cutOff &= status.getCutOff();
+      } else {
+        cutOff &= !rpc.reaches(reply.getKey());
+      }
+    }
+    return new Offer(best, cutOff);
+  }
+}

@@ -1,0 +1,110 @@
+package org.branchgraph.core.transaction;
+
+import com.google.protobuf.Message;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Outcomes;
+import org.branchgraph.core.shard.Router;
+import org.branchgraph.core.view.InheritedCache;
+import org.branchgraph.core.view.Liveness;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
+
+/** Puts one lane's parts together, and hands them to the services and jobs above this package. */
+public final class Gateway {
+  private final Rpc rpc;
+  private final HeapBudget heap;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final Transactions transactions;
+  private final Sessions sessions;
+
+  public Gateway(
+      Rpc rpc, Catalog catalog, Clock clock, Router router, InheritedCache cache, HeapBudget heap) {
+    this.rpc = rpc;
+    this.heap = heap;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+
+    reader = new ViewReader(router, cache);
+    views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader));
+    Outcomes outcomes = new Outcomes(router);
+    Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
+    transactions =
+        new Transactions(
+            rpc.lane(),
+            catalog,
+            reader,
+            heap,
+            new SnapshotFactory(clock, new SnapshotFloor(clock), views, router, fallbacks),
+            new Committer.Factory(router, outcomes, new ReplicaRoom(rpc, router, heap)));
+    sessions =
+        new Sessions(
+            rpc.lane(),
+            clock,
+            new Referrals(rpc, router, catalog, fallbacks),
+            new Resolver(catalog, views, outcomes),
+            transactions,
+            heap);
+  }
+
+  public Lane lane() {
+    return rpc.lane();
+  }
+
+  public Rpc rpc() {
+    return rpc;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  /** Whatever ends with age must measure that here, not on the clock. */
+  public Ages ages() {
+    return Ages.at(catalog.view(), clock.now());
+  }
+
+  /** The change to the catalog that a client's request asks for. */
+  public ClientChange change(Message request, Deadline deadline) {
+    return ClientChange.of(request, catalog, clock, deadline);
+  }
+
+  public Router router() {
+    return router;
+  }
+
+  public Views views() {
+    return views;
+  }
+
+  public ViewReader reader() {
+    return reader;
+  }
+
+  public HeapBudget heap() {
+    return heap;
+  }
+
+  public Transactions transactions() {
+    return transactions;
+  }
+
+  public Sessions sessions() {
+    return sessions;
+  }
+}

@@ -1,0 +1,76 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.function.Supplier;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.runtime.Deadline;
+
+/** Holds a transaction's present request to its memory, its time, and its share of the lane. */
+final class Work {
+  /** About a millisecond. It is counted, not timed, so that a simulation gives way too. */
+  private static final int RECORDS_PER_TURN = 512;
+
+  private static final int BYTES_PER_RECORD = 2048;
+
+  /** Work on objects of this {@linkplain Weights weight} takes about as long. */
+  private static final long WEIGHT_PER_TURN = 1 << 20;
+
+  private Deadline deadline;
+  private long records;
+
+  Work(Deadline deadline) {
+    this.deadline = deadline;
+  }
+
+  Deadline deadline() {
+    return deadline;
+  }
+
+  void setDeadline(Deadline next) {
+    deadline = next;
+  }
+
+  void take(long bytes) {
+    deadline.account().take(bytes, deadline);
+  }
+
+  void giveBack(long bytes) {
+    deadline.account().giveBack(bytes);
+  }
+
+  void cover(long bytes) {
+    deadline.account().cover(bytes, deadline);
+  }
+
+  /** Pays for so many bytes of one entity's records, which are being put together. */
+  void hold(long bytes) {
+    cover(Pages.COPIES * bytes);
+  }
+
+  /** Call it for each record or edit. Now and then it gives way, or ends work that is in vain. */
+  void step(int bytes) {
+    records += 1 + bytes / BYTES_PER_RECORD;
+    if (records >= RECORDS_PER_TURN) {
+      records = 0;
+      deadline.lane().sleep(0);
+      requireWanted();
+    }
+  }
+
+  /** Runs a function that touches nothing of the lane's, on a worker if it would take long. */
+  <T> T compute(long weight, Supplier<T> function) {
+    if (weight < WEIGHT_PER_TURN) {
+      return function.get();
+    }
+    T result = deadline.lane().offload(function).await();
+    requireWanted();
+    return result;
+  }
+
+  private void requireWanted() {
+    if (deadline.passed() || deadline.abandoned().getAsBoolean()) {
+      throw UNAVAILABLE.because("the transaction is too large for its timeout; allow a longer one");
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package org.branchgraph.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+/** What needs no waiting. The simulation's {@code AccountsTest} has the rest. */
+class HeapBudgetTest {
+  private static final long MIB = 1 << 20;
+
+  private final HeapBudget budget = new HeapBudget(512 * MIB);
+
+  @Test
+  void whatCouldNeverFitIsToldToSplit() {
+    Account account = budget.open();
+    account.keep(200 * MIB);
+    assertThatThrownBy(() -> account.forRequest().tryTake(150 * MIB)).hasMessageContaining("split");
+  }
+
+  @Test
+  void aTransactionIsNotCrowdedOutByItsOwnParts() {
+    Account transaction = budget.open();
+    transaction.keep(100 * MIB);
+    transaction.forRequest().keep(150 * MIB);
+    assertThat(budget.heldBytes()).isGreaterThanOrEqualTo(250 * MIB);
+  }
+
+  @Test
+  void oneThatIsCrowdedOutFitsOnceTheOthersHaveEnded() {
+    Account first = budget.open();
+    first.keep(100 * MIB);
+    assertThatThrownBy(() -> budget.open().keep(100 * MIB)).hasMessageContaining("try again");
+    first.close();
+    budget.open().keep(100 * MIB);
+    assertThat(budget.heldBytes()).isEqualTo(100 * MIB);
+  }
+
+  @Test
+  void largeAccountsLeaveRoomForSmallOnes() {
+    for (long size = 64 * MIB; size >= 8 << 10; size /= 8) {
+      assertThat(budget.open().tryTake(size)).isTrue();
+      while (budget.open().tryTake(size)) {
+        assertThat(budget.isOver()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aSmallTransactionDrawsOnce() {
+    Account transaction = budget.open();
+    transaction.tryTake(3000);
+    long drawn = budget.heldBytes();
+    transaction.keep(1000);
+    assertThat(transaction.forRequest().tryTake(3000)).isTrue();
+    assertThat(budget.heldBytes()).isEqualTo(drawn);
+    transaction.close();
+    assertThat(budget.heldBytes()).isZero();
+  }
+}

@@ -1,0 +1,320 @@
+package org.branchgraph.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.branchgraph.raft.wal.Disk;
+import org.branchgraph.raft.wal.FileSeal;
+
+/**
+ * A node's folder, held by one process at a time.
+ *
+ * <pre>
+ * lock              locked while a node runs
+ * node.properties   the format, and the address of the node that the data belongs to
+ * data/store/       the store
+ * data/log/         the replicated logs
+ * data/distrusted   present once the data has proved damaged or out of date
+ * data/suspect      present from finding damage in the store until {@link StoreRepair} is done
+ * data/last-damage  what that file said last
+ * data/rebuilt/     the store that is to replace a damaged one
+ * data/damaged/     damaged stores, until the replicas that they held are whole again
+ * data/only-copy    present if the cluster keeps one replica, so that no peer could refill it
+ * scratch/          present while the node warms up; nothing in it matters
+ * set-aside-*       data that was distrusted, and why; only an operator deletes it
+ * </pre>
+ */
+final class DataFolder implements AutoCloseable {
+  /**
+   * Rises with every change that an older release would misread. Folders of format 2 also say 1.
+   */
+  private static final String FORMAT = "3";
+
+  private static final Set<String> FORMATS_READ = Set.of("1", FORMAT);
+  private static final String DESCRIPTION = "node.properties";
+  private static final String SET_ASIDE = "set-aside-";
+  private static final Set<String> PRESENT_BEFORE_FIRST_START =
+      Set.of("lock", "lost+found", DESCRIPTION + ".new");
+
+  /** A process that was just killed holds its lock for a moment longer. */
+  private static final int LOCK_TRIES = 20;
+
+  private static final Duration LOCK_PAUSE = Duration.ofMillis(100);
+
+  private final Path dir;
+  private final FileChannel lock;
+
+  private DataFolder(Path dir, FileChannel lock) {
+    this.dir = dir;
+    this.lock = lock;
+  }
+
+  /** Opens the folder of the node with this peer address, or makes one. */
+  static DataFolder open(Path dir, String address) throws IOException {
+    Files.createDirectories(dir);
+    refuseForeignFiles(dir);
+    var folder = new DataFolder(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
+    try {
+      folder.acquire();
+      boolean current = folder.checkedFormat(address).equals(FORMAT);
+      FileSeal.inspect(folder.log());
+      if (!current) {
+        folder.describe(address);
+      }
+      folder.prepareData();
+      return folder;
+    } catch (IOException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  Path store() {
+    return data().resolve("store");
+  }
+
+  Path log() {
+    return data().resolve("log");
+  }
+
+  Path scratch() {
+    return dir.resolve("scratch");
+  }
+
+  Path nativeLibraries() {
+    return dir.resolve("native");
+  }
+
+  /** Makes the next start set the data aside, so that the node refills from its peers. */
+  void distrust(String cause) throws IOException {
+    Files.writeString(distrustMark(), cause + "\n", CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+    Disk.syncFolder(data());
+  }
+
+  /** Makes the next start repair the store. */
+  void suspectStore(String cause) throws IOException {
+    String text = Instant.now().truncatedTo(ChronoUnit.SECONDS) + ": " + cause;
+    Files.writeString(suspectMark(), text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+    Disk.syncFolder(data());
+  }
+
+  boolean isStoreSuspect() {
+    return Files.exists(suspectMark());
+  }
+
+  void clearStoreSuspicion() throws IOException {
+    Files.move(suspectMark(), lastDamageNote(), ATOMIC_MOVE);
+    Disk.syncFolder(data());
+  }
+
+  /** Empty if there was none. */
+  String lastDamage() throws IOException {
+    Path note = lastDamageNote();
+    return Files.exists(note) ? new String(Files.readAllBytes(note), UTF_8) : "";
+  }
+
+  Path emptyRebuiltStore() throws IOException {
+    delete(rebuiltStore());
+    return Files.createDirectory(rebuiltStore());
+  }
+
+  /** After a crash between the two moves, the next start makes the second. */
+  void adoptRebuiltStore() throws IOException {
+    if (Files.exists(store())) {
+      Files.move(store(), nextDamagedStore(), ATOMIC_MOVE);
+      Disk.syncFolder(damagedStores());
+    }
+    Files.move(rebuiltStore(), store(), ATOMIC_MOVE);
+    Disk.syncFolder(data());
+  }
+
+  /** A folder that does not exist yet. */
+  Path nextDamagedStore() throws IOException {
+    return Files.createDirectories(damagedStores()).resolve(UUID.randomUUID().toString());
+  }
+
+  boolean holdsDamagedStores() {
+    return Files.exists(damagedStores());
+  }
+
+  void deleteDamagedStores() throws IOException {
+    delete(damagedStores());
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  long logBytes() {
+    return bytesUnder(log());
+  }
+
+  long setAsideBytes() throws IOException {
+    return bytesUnder(damagedStores())
+        + setAside().stream().mapToLong(DataFolder::bytesUnder).sum();
+  }
+
+  /** Files that go meanwhile count for nothing. */
+  private static long bytesUnder(Path folder) {
+    return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
+        .filter(File::isFile)
+        .mapToLong(File::length)
+        .sum();
+  }
+
+  /** Noted outside the store, which may be what is damaged when it matters. */
+  void noteReplicas(int replicas) throws IOException {
+    if (replicas == 1) {
+      Files.writeString(onlyCopyMark(), "", CREATE, WRITE, SYNC);
+    } else {
+      Files.deleteIfExists(onlyCopyMark());
+    }
+    Disk.syncFolder(data());
+  }
+
+  boolean holdsOnlyCopy() {
+    return Files.exists(onlyCopyMark());
+  }
+
+  boolean hasSetDataAside() throws IOException {
+    return !setAside().isEmpty();
+  }
+
+  private List<Path> setAside() throws IOException {
+    try (Stream<Path> files = Files.list(dir)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(SET_ASIDE)).toList();
+    }
+  }
+
+  long freeBytes() {
+    return dir.toFile().getUsableSpace();
+  }
+
+  private static void refuseForeignFiles(Path dir) throws IOException {
+    if (Files.exists(dir.resolve(DESCRIPTION))) {
+      return;
+    }
+    try (Stream<Path> files = Files.list(dir)) {
+      if (!files.allMatch(f -> PRESENT_BEFORE_FIRST_START.contains(f.getFileName().toString()))) {
+        throw new IOException(dir + " is neither empty nor a node's folder; give --dir a new one");
+      }
+    }
+  }
+
+  private void acquire() throws IOException {
+    for (int tries = 1; lock.tryLock() == null; tries++) {
+      if (tries == LOCK_TRIES) {
+        throw new IOException("another node is running in " + dir + "; stop it first");
+      }
+      Uninterruptibles.sleepUninterruptibly(LOCK_PAUSE);
+    }
+  }
+
+  /** Durably, and before any data is written, so that no older release ever opens new data. */
+  private void describe(String address) throws IOException {
+    Path partial = dir.resolve(DESCRIPTION + ".new");
+    String text = "format=%s\naddress=%s\n".formatted(FORMAT, address);
+    Files.writeString(partial, text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+    Files.move(partial, dir.resolve(DESCRIPTION), ATOMIC_MOVE);
+    Disk.syncFolder(dir);
+  }
+
+  /** Empty for a new folder. */
+  private String checkedFormat(String address) throws IOException {
+    Path file = dir.resolve(DESCRIPTION);
+    if (!Files.exists(file)) {
+      return "";
+    }
+    Properties description = new Properties();
+    try (Reader in = Files.newBufferedReader(file)) {
+      description.load(in);
+    }
+    String format = description.getProperty("format", "none");
+    if (!FORMATS_READ.contains(format)) {
+      throw new IOException(
+          "%s has format %s, and this release knows only up to %s; run the release that wrote it"
+              .formatted(dir, format, FORMAT));
+    }
+    if (!address.equals(description.getProperty("address"))) {
+      throw new IOException(
+          "%s belongs to the node with peer address %s, not %s; use that address or a new folder"
+              .formatted(dir, description.getProperty("address"), address));
+    }
+    return format;
+  }
+
+  private void prepareData() throws IOException {
+    if (Files.exists(distrustMark())) {
+      // One rename takes the store and the logs together; neither is of use without the other.
+      Files.move(data(), dir.resolve(SET_ASIDE + System.currentTimeMillis()), ATOMIC_MOVE);
+    }
+    Files.createDirectories(
+        data(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (Files.exists(rebuiltStore()) && !Files.exists(store())) {
+      adoptRebuiltStore();
+    }
+    Files.createDirectories(store());
+    Files.createDirectories(log());
+    Disk.syncFolder(data());
+    Disk.syncFolder(dir);
+    Disk.syncFolder(dir.resolve(".."));
+  }
+
+  private Path data() {
+    return dir.resolve("data");
+  }
+
+  private Path rebuiltStore() {
+    return data().resolve("rebuilt");
+  }
+
+  private Path damagedStores() {
+    return data().resolve("damaged");
+  }
+
+  private Path suspectMark() {
+    return data().resolve("suspect");
+  }
+
+  private Path lastDamageNote() {
+    return data().resolve("last-damage");
+  }
+
+  private Path onlyCopyMark() {
+    return data().resolve("only-copy");
+  }
+
+  private Path distrustMark() {
+    return data().resolve("distrusted");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,80 @@
+package org.branchgraph.server;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import org.branchgraph.raft.DamagedLogException;
+import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.storage.RocksStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node does when it can no longer trust itself. It never goes on: the other replicas cover
+ * for a node that is gone, but not for one that is wrong.
+ */
+final class Emergencies implements RaftReplication.Alarms {
+  private static final Logger LOG = LoggerFactory.getLogger(Emergencies.class);
+
+  /** EX_SOFTWARE of sysexits.h. */
+  private static final int HALTED = 70;
+
+  private final DataFolder folder;
+
+  Emergencies(DataFolder folder) {
+    this.folder = folder;
+  }
+
+  static boolean isDamage(Throwable error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(cause -> cause instanceof DamagedLogException || RocksStore.isCorruption(cause));
+  }
+
+  @Override
+  public synchronized void outdated(String evidence) {
+    restart("Setting this node's data aside, to refill from its peers", evidence, folder::distrust);
+  }
+
+  /** If repairing it is what failed, nothing of the store can be trusted. */
+  synchronized void storeDamaged(String evidence) {
+    if (folder.isStoreSuspect()) {
+      outdated(evidence);
+    }
+    restart("Restarting to repair the store", evidence, folder::suspectStore);
+  }
+
+  /** Leaves word for the next start. */
+  private interface Note {
+    void write(String evidence) throws IOException;
+  }
+
+  private void restart(String purpose, String evidence, Note note) {
+    if (folder.holdsOnlyCopy()) {
+      halt("The only copy of the data is damaged; restore a backup", new Error(evidence));
+    }
+    try {
+      LOG.warn("{}: {}", purpose, evidence);
+      note.write(evidence);
+      Restart.now();
+    } catch (Throwable e) {
+      halt("Could not start afresh; start the node again", e);
+    }
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    if (Throwables.getCausalChain(cause).stream().anyMatch(RocksStore::isCorruption)) {
+      storeDamaged(String.valueOf(Throwables.getRootCause(cause).getMessage()));
+    } else if (isDamage(cause)) {
+      outdated(Throwables.getRootCause(cause).toString());
+    }
+    halt("Halting after a disk error or a broken invariant; mend the cause and start again", cause);
+  }
+
+  private synchronized void halt(String message, Throwable cause) {
+    try {
+      LOG.error(message, cause);
+    } finally {
+      Runtime.getRuntime().halt(HALTED);
+    }
+  }
+}

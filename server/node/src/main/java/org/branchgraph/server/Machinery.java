@@ -1,0 +1,74 @@
+package org.branchgraph.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.branchgraph.core.node.Host;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.raft.Wires;
+import org.branchgraph.server.lane.Lanes;
+import org.branchgraph.storage.RocksStore;
+import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.Descriptors;
+import org.branchgraph.transport.Traffic;
+import org.branchgraph.transport.Transport;
+
+/** The threads, sockets and files that one node runs on. */
+record Machinery(
+    Transport transport,
+    RocksStore store,
+    RaftReplication replication,
+    Lanes lanes,
+    HeapBudget heap)
+    implements Closeable {
+
+  /** The store's native library must have been loaded. The lanes are not started. */
+  static Machinery open(
+      Address address,
+      Certificates certificates,
+      DataFolder folder,
+      int laneCount,
+      long storeBytes,
+      RaftReplication.Alarms alarms)
+      throws IOException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    Lanes lanes = new Lanes(laneCount, cores);
+    HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
+    Transport transport =
+        new Transport(
+            address.forPeers(),
+            certificates,
+            lanes.all().stream().map(Lanes::loopOf).toList(),
+            heap);
+    RocksStore store = RocksStore.open(folder.store(), storeBytes, cores, Descriptors.FOR_STORE);
+    Wires wires =
+        new Wires(
+            transport.network(Traffic.LOG),
+            transport.network(Traffic.PULSE),
+            transport.network(Traffic.BULK));
+    var replication = new RaftReplication(folder.log(), wires, store, alarms);
+    return new Machinery(transport, store, replication, lanes, heap);
+  }
+
+  Host host() {
+    return new Host(
+        transport.network(),
+        lanes.all(),
+        heap,
+        store,
+        replication,
+        () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+        new SecureRandom());
+  }
+
+  @Override
+  public void close() {
+    replication.close();
+    transport.close();
+    lanes.close();
+    store.close();
+  }
+}

@@ -1,0 +1,186 @@
+package org.branchgraph.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.util.ResourceLeakDetector;
+import java.io.IOError;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.node.Node;
+import org.branchgraph.server.front.GrpcServer;
+import org.branchgraph.server.front.Metrics;
+import org.branchgraph.server.front.TlsIdentity;
+import org.branchgraph.server.front.WebServer;
+import org.branchgraph.server.lane.Lanes;
+import org.branchgraph.storage.NativeLibrary;
+import org.branchgraph.storage.RocksStore;
+import org.branchgraph.transport.Certificates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Node} on real threads, sockets and disks. It takes over the process: it handles
+ * uncaught exceptions and the signal to stop, and leaves its resources for the exit to free.
+ */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  /** The systemd unit's {@code TimeoutStopSec} allows for this and the rest of the stop. */
+  private static final int TRANSACTIONS_SECONDS_MAX = 60;
+
+  private static final int DRAIN_SECONDS_MAX = TRANSACTIONS_SECONDS_MAX + 10;
+
+  private final ServerSettings settings;
+  private final Lanes lanes;
+  private final RocksStore store;
+  private final Node node;
+  private final GrpcServer clients;
+  private final DiskCare diskCare;
+
+  /** Starts the node, and returns once it listens. It serves when it has found its cluster. */
+  public static void start(ServerSettings settings) throws IOException {
+    // Its sampling takes stack traces, and its wrappers slow every call on a buffer.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    Certificates certificates = Certificates.load(settings.credentials());
+    DataFolder folder = DataFolder.open(settings.dir(), settings.address().forPeers());
+    if (settings.rules().getReplicas() == 1) {
+      // Until the catalog can be read: a folder of release 0.1.0 has no such note.
+      folder.noteReplicas(1);
+    }
+    var emergencies = new Emergencies(folder);
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
+    try {
+      new NodeProcess(settings, certificates, folder, emergencies).run(folder, emergencies);
+    } catch (IOException | IOError e) {
+      if (Emergencies.isDamage(e)) {
+        emergencies.failed(e);
+      }
+      throw e;
+    }
+  }
+
+  private NodeProcess(
+      ServerSettings settings,
+      Certificates certificates,
+      DataFolder folder,
+      Emergencies emergencies)
+      throws IOException {
+    this.settings = settings;
+    Address address = settings.address();
+    NodeSettings nodeSettings = nodeSettings(folder);
+
+    NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
+    if (folder.isStoreSuspect()) {
+      new StoreRepair(folder, settings.storeBytes()).run();
+    }
+    Machinery machinery =
+        Machinery.open(
+            address, certificates, folder, settings.lanes(), settings.storeBytes(), emergencies);
+    store = machinery.store();
+    lanes = machinery.lanes();
+    node = new Node(machinery.host(), nodeSettings);
+    node.warmUpWith(new Rehearsal(folder, !address.isLoopback()));
+
+    diskCare = new DiskCare(folder, store, emergencies);
+    node.reportFolder(diskCare::use);
+    Metrics metrics = metrics(folder);
+    node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
+    TlsIdentity tls = address.isLoopback() ? null : Credentials.identity(settings.credentials());
+    clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics, node.heap());
+    new WebServer(
+        address.httpSocket(),
+        tls,
+        node.frontends().getFirst(),
+        node.tokenChecks(),
+        metrics,
+        node::isReady);
+  }
+
+  private NodeSettings nodeSettings(DataFolder folder) throws IOException {
+    // A node that has lost its data must not take the silence of its old peers for a new cluster.
+    int founders = folder.hasSetDataAside() ? 0 : settings.founders();
+    boolean founds = founders > 0 && settings.address().equals(settings.seeds().getFirst());
+    MemoryBudget memory = MemoryBudget.ofThisProcess();
+    return new NodeSettings(
+        settings.labels().name(),
+        settings.address().forClients(),
+        settings.labels().host(),
+        settings.labels().zone(),
+        settings.seeds().stream().map(Address::forPeers).toList(),
+        founders,
+        settings.rules(),
+        founds ? Credentials.adminToken(settings.credentials()) : "",
+        memory.heapCacheBytes(),
+        settings.inheritedBytes());
+  }
+
+  private Metrics metrics(DataFolder folder) {
+    Metrics metrics = new Metrics();
+    Runtime runtime = Runtime.getRuntime();
+    metrics.gauge("heap_bytes", "Heap in use", () -> runtime.totalMemory() - runtime.freeMemory());
+    metrics.gauge("heap_limit_bytes", "Most heap allowed", runtime::maxMemory);
+    metrics.gauge("ready", "1 while the node serves", () -> node.isReady() ? 1 : 0);
+    metrics.gauge("store_bytes", "Size of the store's files", store::diskBytes);
+    metrics.gauge("compaction_debt_bytes", "Left to compact", store::compactionDebtBytes);
+    metrics.gauge("disk_free_bytes", "Free on the data's disk", folder::freeBytes);
+    metrics.gauge("disk_spare_bytes", "Left for commits", () -> store.room().spareBytes());
+    metrics.gauge("scrubs", "Whole readings of the store that found no damage", diskCare::scrubs);
+    metrics.gauge("lane_delay_seconds", "Longest wait for a lane", lanes::longestDelaySeconds);
+    metrics.gauge("inherited_limit_bytes", "Most kept of inherited data", settings::inheritedBytes);
+    metrics.total("write_stall_seconds", "Writers' waits for the store", store::stalledSeconds);
+    metrics.total("remote_reads", "Reads sent to other nodes", node::remoteReads);
+    new ShardMetrics(node).register(metrics);
+    node.reportRefusals(metrics::refusals);
+    return metrics;
+  }
+
+  private void run(DataFolder folder, Emergencies emergencies) {
+    LOG.info(
+        "Node {} listens on {}, with {} lanes and its data in {}",
+        settings.labels().name(),
+        settings.address().forClients(),
+        settings.lanes(),
+        settings.dir());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+    var unused =
+        node.start()
+            .thenRun(() -> noteReplicas(folder))
+            .thenRun(diskCare::start)
+            .whenComplete(
+                (ready, error) -> {
+                  if (error != null) {
+                    emergencies.failed(error);
+                  }
+                  clients.setServing(true);
+                  LOG.info("Serving");
+                });
+    lanes.start();
+  }
+
+  private void noteReplicas(DataFolder folder) {
+    try {
+      folder.noteReplicas(node.replicasPerShard());
+    } catch (IOException e) {
+      throw new IOError(e);
+    }
+  }
+
+  private void stop() {
+    LOG.info("Stopping: finishing transactions and handing over leadership");
+    clients.setServing(false);
+    try {
+      node.drain(SECONDS.toMillis(TRANSACTIONS_SECONDS_MAX)).get(DRAIN_SECONDS_MAX, SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      LOG.warn("Stopping without a full hand-over: {}", e.toString());
+    }
+    clients.disconnect();
+    // From here on a stop is a crash. The flush only spares the next start from replaying the log.
+    store.flush();
+    LOG.info("Stopped");
+    // Otherwise the exit code would be the signal's, which supervisors take for a failure.
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,63 @@
+package org.branchgraph.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  private static final String ADDRESS = "127.0.0.1:7401";
+
+  @TempDir Path dir;
+
+  @Test
+  void refusesAnUnknownFormat() throws IOException {
+    Files.writeString(dir.resolve("node.properties"), "format=4\naddress=" + ADDRESS);
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(dir, ADDRESS))
+        .withMessageContaining("format 4");
+    assertThat(dir.resolve("data")).doesNotExist();
+  }
+
+  @Test
+  void raisesAnOlderFormatOnlyInItsOwnFolder() throws IOException {
+    Path description = dir.resolve("node.properties");
+    Files.writeString(description, "format=1\naddress=" + ADDRESS);
+    assertThatIOException().isThrownBy(() -> DataFolder.open(dir, "127.0.0.1:7411"));
+    assertThat(description).content().contains("format=1");
+
+    DataFolder.open(dir, ADDRESS).close();
+    assertThat(description).content().contains("format=3", ADDRESS);
+  }
+
+  @Test
+  void refusesAnotherNodesFolder() throws IOException {
+    DataFolder.open(dir, ADDRESS).close();
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(dir, "127.0.0.1:7411"))
+        .withMessageContaining(ADDRESS);
+  }
+
+  @Test
+  void leavesAFolderOfOtherFilesAlone() throws IOException {
+    Files.writeString(dir.resolve("thesis.txt"), "");
+    assertThatIOException().isThrownBy(() -> DataFolder.open(dir, ADDRESS));
+    assertThat(dir.toFile().list()).containsExactly("thesis.txt");
+  }
+
+  @Test
+  void keepsDamagedDataAsideAndStartsEmpty() throws IOException {
+    try (DataFolder folder = DataFolder.open(dir, ADDRESS)) {
+      Files.writeString(folder.log().resolve("segment"), "entries");
+      folder.distrust("bad checksum");
+    }
+    try (DataFolder folder = DataFolder.open(dir, ADDRESS)) {
+      assertThat(folder.log()).isEmptyDirectory();
+      assertThat(dir).isDirectoryRecursivelyContaining("glob:**/set-aside-*/log/segment");
+    }
+  }
+}

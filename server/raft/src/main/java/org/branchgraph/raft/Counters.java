@@ -1,0 +1,100 @@
+package org.branchgraph.raft;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.raft.consensus.Signal;
+import org.branchgraph.raft.format.Envelope;
+
+/**
+ * Puts the {@link Ledger}'s counters on a member's messages, and checks those that arrive. So a
+ * disk that has forgotten writes is found out and replaced. Elections do not rely on that: see
+ * {@link Vouching}.
+ */
+final class Counters {
+  private static final int ABSENCE_TICKS = 3 * Driver.TICKS_PER_SECOND;
+  private static final Signal SIGNAL = Signal.getDefaultInstance();
+
+  private final Member self;
+  private final EntryLog entries;
+  private final Ledger ledger;
+  private final Alarm alarm;
+  private final Driver driver;
+  private final Map<Member, Long> lastHeardTick = new HashMap<>();
+  private final Map<Member, Long> checked = new HashMap<>();
+  private long ticks;
+  private long toldCounter;
+  private long toldTick;
+
+  Counters(Member self, EntryLog entries, Alarm alarm, Driver driver) {
+    this.self = self;
+    this.entries = entries;
+    this.alarm = alarm;
+    this.driver = driver;
+    ledger = entries.ledger();
+    toldCounter = ledger.durableCounter();
+  }
+
+  void send(Member to, Envelope.Builder envelope, boolean urgent) {
+    envelope
+        .setGroup(ledger.group())
+        .setFrom(self.getIncarnation())
+        .setTo(to.getIncarnation())
+        .setCounter(ledger.durableCounter())
+        .setHeard(ledger.heardFrom(to))
+        .setChecked(checked.getOrDefault(to, 0L));
+    driver.send(to.getNode(), envelope.build(), urgent);
+  }
+
+  /** Returns false if the envelope shows that writes were forgotten. */
+  boolean admit(Member sender, Envelope envelope) {
+    long counter = ledger.counter();
+    if (envelope.getHeard() > counter) {
+      alarm.outdated(
+          "%s has seen write %d of this node in group %d, but the log here ends at write %d"
+              .formatted(sender.getNode(), envelope.getHeard(), ledger.group(), counter));
+      return false;
+    } else if (ledger.leftOut(envelope.getHeard())) {
+      // Too late to step aside: others may rely on what this member has promised since.
+      send(sender, Envelope.newBuilder().setForsaken(SIGNAL), true);
+      return false;
+    }
+    checked.put(sender, envelope.getHeard());
+    ledger.hear(sender, envelope.getCounter(), envelope.getChecked());
+    lastHeardTick.put(sender, ticks);
+    return true;
+  }
+
+  void noteAllWitnessesHeard() {
+    ledger.omitGap();
+  }
+
+  /** Whether this member has gone on writing while another was silent. */
+  boolean isAnyMemberAbsent() {
+    return others().stream()
+        .anyMatch(other -> toldTick - lastHeardTick.getOrDefault(other, 0L) > ABSENCE_TICKS);
+  }
+
+  /** Followers exchange nothing but news. A member that writes nothing has none. */
+  void tick(boolean news) {
+    ticks++;
+    if (news && toldCounter != ledger.durableCounter()) {
+      toldCounter = ledger.durableCounter();
+      toldTick = ticks;
+      List<Member> others = others();
+      for (Member other : others) {
+        send(other, Envelope.newBuilder().setNews(SIGNAL), false);
+      }
+      lastHeardTick.keySet().retainAll(others);
+      checked.keySet().retainAll(others);
+      ledger.keepHearsay(others);
+    }
+  }
+
+  private List<Member> others() {
+    return entries.votersAt(entries.lastIndex()).stream()
+        .filter(voter -> !voter.equals(self))
+        .toList();
+  }
+}

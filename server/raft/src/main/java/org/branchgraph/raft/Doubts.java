@@ -1,0 +1,41 @@
+package org.branchgraph.raft;
+
+import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The groups whose logs may be old, since the folder's seal was found broken. Thread-safe. */
+final class Doubts {
+  private static final Logger LOG = LoggerFactory.getLogger(Doubts.class);
+
+  /** A group that has not been opened by then is one that the node no longer has. */
+  private static final long OPENING_SECONDS = 600;
+
+  private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
+
+  void raise(Set<Integer> groups) {
+    LOG.warn(
+        "Each replica waits for enough peers to rule out that this folder is old. If they are gone"
+            + " for good and the folder is current, delete data/log/seal-* and start again");
+    doubted.addAll(groups);
+  }
+
+  void add(int group) {
+    doubted.add(group);
+  }
+
+  boolean include(int group) {
+    return doubted.contains(group);
+  }
+
+  void clear(int group) {
+    doubted.remove(group);
+  }
+
+  /** Whether the seal may be renewed, so long after the start. */
+  boolean areCleared(Set<Integer> open, long seconds) {
+    return doubted.isEmpty() || (seconds > OPENING_SECONDS && Collections.disjoint(doubted, open));
+  }
+}

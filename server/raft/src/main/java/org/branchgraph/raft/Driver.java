@@ -1,0 +1,190 @@
+package org.branchgraph.raft;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.raft.format.Envelope;
+
+/**
+ * Runs the members of one lane. Whatever they do in one turn of the lane shares one packet to each
+ * peer, and whatever they write while a sync is under way shares the next.
+ */
+final class Driver {
+  static final long TICK_MILLIS = 125;
+  static final int TICKS_PER_SECOND = 8;
+  private static final long HEARTBEAT_MILLIS = 2 * TICK_MILLIS;
+  private static final int HEARTBEATS_PER_SECOND = TICKS_PER_SECOND / 2;
+
+  /** More would have a process that was paused stand for election before it reads its sockets. */
+  private static final int MISSED_TICKS_MAX = 5;
+
+  private final Lane lane;
+  private final Host host;
+  private final Post post;
+  private final Cohorts cohorts;
+  private final Map<Integer, GroupMember> members = new LinkedHashMap<>();
+
+  /** Those that do not rest. */
+  private final Set<GroupMember> ticking = new LinkedHashSet<>();
+
+  private final Set<GroupMember> awake = new LinkedHashSet<>();
+  private final Set<GroupMember> unsynced = new LinkedHashSet<>();
+  private final Runnable turn;
+  private final Runnable heartbeat;
+  private final Runnable tickBetween;
+  private boolean tickBetweenDue;
+  private boolean turnDue;
+  private boolean heartbeatDue;
+  private boolean syncing;
+  private long heartbeats;
+
+  Driver(Lane lane, Host host, Wires wires) {
+    this.lane = lane;
+    this.host = host;
+    post = new Post(wires);
+    turn = host.alarm().guard(this::turn);
+    cohorts = new Cohorts(lane, host.ceiling(), members::get);
+    heartbeat = host.alarm().guard(this::heartbeat);
+    tickBetween = host.alarm().guard(this::tickBetween);
+    // On the beat of the shards' idle entries, and of the node's other lanes.
+    heartbeats = Math.floorDiv(lane.nanos(), HEARTBEAT_MILLIS * 1_000_000);
+    lane.onMultipleOf(HEARTBEAT_MILLIS, heartbeat);
+  }
+
+  /** How many ticks a resting member has missed. */
+  static int ticksSince(Lane lane, long nanos) {
+    long tick = TICK_MILLIS * 1_000_000;
+    return Math.clamp(
+        Math.floorDiv(lane.nanos(), tick) - Math.floorDiv(nanos, tick), 0, MISSED_TICKS_MAX);
+  }
+
+  Cohorts cohorts() {
+    return cohorts;
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  void add(GroupMember member) {
+    members.put(member.group(), member);
+    resume(member);
+  }
+
+  void rest(GroupMember member) {
+    ticking.remove(member);
+  }
+
+  void resume(GroupMember member) {
+    ticking.add(member);
+    scheduleTickBetween();
+    wake(member);
+  }
+
+  void remove(GroupMember member) {
+    members.remove(member.group(), member);
+    ticking.remove(member);
+  }
+
+  List<GroupMember> members() {
+    return List.copyOf(members.values());
+  }
+
+  /** Has the member advance before the lane next rests. */
+  void wake(GroupMember member) {
+    awake.add(member);
+    turnSoon();
+  }
+
+  void send(String node, Envelope envelope, boolean urgent) {
+    if (!host.alarm().silenced()) {
+      post.add(node, envelope, urgent);
+      turnSoon();
+    }
+  }
+
+  /** Any thread may call. */
+  void execute(Runnable task) {
+    lane.execute(host.alarm().guard(task));
+  }
+
+  private void turnSoon() {
+    if (!turnDue) {
+      turnDue = true;
+      lane.execute(turn);
+    }
+  }
+
+  private void turn() {
+    List<GroupMember> due = List.copyOf(awake);
+    awake.clear();
+    for (GroupMember member : due) {
+      member.replicate();
+      if (member.needsSync()) {
+        unsynced.add(member);
+      }
+    }
+    // Before applying, which takes longest, so that the disk and the peers work meanwhile.
+    sync();
+    post.flush(heartbeatDue);
+    heartbeatDue = false;
+    turnDue = false;
+    due.forEach(GroupMember::apply);
+    if (!awake.isEmpty()) {
+      turnSoon();
+    }
+  }
+
+  private void sync() {
+    if (syncing || unsynced.isEmpty()) {
+      return;
+    }
+    List<GroupMember> batch = List.copyOf(unsynced);
+    unsynced.clear();
+    long last = batch.stream().mapToLong(GroupMember::beginSync).reduce(0, Math::max);
+    syncing = true;
+    Runnable synced =
+        () -> {
+          syncing = false;
+          batch.forEach(GroupMember::endSync);
+          turnSoon();
+        };
+    host.syncs()
+        .start(lane, () -> host.wal().sync(last))
+        .onDone(done -> host.alarm().guard(synced).run());
+  }
+
+  private void heartbeat() {
+    lane.onMultipleOf(HEARTBEAT_MILLIS, heartbeat);
+    tick(true, ++heartbeats % HEARTBEATS_PER_SECOND == 0);
+    cohorts.beat();
+    scheduleTickBetween();
+    heartbeatDue = true;
+    turnSoon();
+  }
+
+  private void scheduleTickBetween() {
+    if (!tickBetweenDue && !ticking.isEmpty()) {
+      tickBetweenDue = true;
+      lane.onMultipleOf(TICK_MILLIS, tickBetween);
+    }
+  }
+
+  private void tickBetween() {
+    tickBetweenDue = false;
+    if (Math.floorMod(lane.nanos() / 1_000_000, HEARTBEAT_MILLIS) >= TICK_MILLIS) {
+      tick(false, false);
+    } else {
+      scheduleTickBetween();
+    }
+  }
+
+  private void tick(boolean withHeartbeat, boolean news) {
+    for (GroupMember member : List.copyOf(ticking)) {
+      member.tick(withHeartbeat, news);
+    }
+  }
+}

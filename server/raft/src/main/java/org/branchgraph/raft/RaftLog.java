@@ -1,0 +1,306 @@
+package org.branchgraph.raft;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.annotations.VisibleForTesting;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.raft.consensus.Leader;
+import org.branchgraph.raft.consensus.Raft;
+import org.jspecify.annotations.Nullable;
+
+/** A member as its state machine sees it. */
+public final class RaftLog implements ReplicatedLog {
+  private static final long HANDOVER_MILLIS = 2000;
+
+  /** A new member first waits for witnesses, and says nothing meanwhile. */
+  private static final int JOINER_SILENCE_TICKS = 4 * Driver.TICKS_PER_SECOND;
+
+  private final GroupMember member;
+  private final Lane lane;
+  private final Runnable erase;
+  private @Nullable Promise<Done> destroyed;
+  private boolean changing;
+
+  /**
+   * @param erase erases the log of the member, once that is stopped; waits
+   */
+  RaftLog(GroupMember member, Runnable erase) {
+    this.member = member;
+    this.erase = erase;
+    lane = member.driver().lane();
+  }
+
+  @Override
+  public void propose(long term, byte[] entry) {
+    member.endRest();
+    Proposals proposals = member.proposals();
+    if (proposals != null && proposals.leader().term() == term) {
+      proposals.add(entry);
+      member.wake();
+    }
+  }
+
+  @Override
+  public void spread() {
+    Proposals proposals = member.proposals();
+    if (proposals != null) {
+      proposals.spread();
+      member.wake();
+    }
+  }
+
+  @Override
+  public Promise<Done> confirmLead() {
+    member.endRest();
+    Proposals proposals = member.proposals();
+    if (proposals == null) {
+      Promise<Done> refused = new Promise<>();
+      refused.fail(notLeading());
+      return refused;
+    }
+    member.wake();
+    return proposals.prove();
+  }
+
+  @Override
+  public boolean rest(Runnable ended) {
+    return !changing && member.proposals() != null && member.restLeading(ended);
+  }
+
+  @Override
+  public void endRest() {
+    member.endRest();
+  }
+
+  @Override
+  public long closedAtRest() {
+    return member.closedAtRest();
+  }
+
+  @Override
+  public long ceilingAtRest() {
+    return member.ceilingAtRest();
+  }
+
+  @Override
+  public long votersCeiling() {
+    return member.votersCeiling();
+  }
+
+  @Override
+  public List<Member> members() {
+    return member.voters();
+  }
+
+  @Override
+  public List<Member> lagging() {
+    Proposals proposals = member.proposals();
+    return proposals == null
+        ? List.of()
+        : members().stream().filter(proposals.leader()::lags).toList();
+  }
+
+  @Override
+  public Promise<Done> add(Member added) {
+    return addInPlaceOf(added, member.self());
+  }
+
+  @Override
+  public Promise<Done> addInPlaceOf(Member added, Member leaving) {
+    return change(
+        proposals -> {
+          Leader leader = proposals.leader();
+          if (leader.voters().contains(added)) {
+            return;
+          }
+          leader.setLearner(added);
+          try {
+            catchUp(proposals, added);
+            if (!answers(proposals, List.of(leaving))) {
+              removeVoter(proposals, leaving);
+            }
+            setVoters(
+                proposals, Stream.concat(leader.voters().stream(), Stream.of(added)).toList());
+          } finally {
+            leader.setLearner(null);
+          }
+        });
+  }
+
+  @Override
+  public Promise<Done> remove(Member removed) {
+    return change(proposals -> removeVoter(proposals, removed));
+  }
+
+  @Override
+  public Promise<Done> transferLeadership(Member successor) {
+    return change(
+        proposals -> {
+          if (!members().contains(successor) || proposals.leader().lags(successor)) {
+            throw refusal(successor.getNode() + " is no voter, or lags");
+          } else if (!successor.equals(member.self())) {
+            handOver(proposals, successor);
+          }
+        });
+  }
+
+  @Override
+  public Promise<Done> destroy() {
+    if (destroyed == null) {
+      destroyed =
+          lane.start(
+              () -> {
+                member.stop().settle();
+                erase.run();
+              });
+    }
+    return destroyed;
+  }
+
+  /** To be looked at, not stepped. */
+  @VisibleForTesting
+  public Raft consensus() {
+    return member.raft();
+  }
+
+  @VisibleForTesting
+  public boolean isStopped() {
+    return member.isStopped();
+  }
+
+  /** Acts as if the leader had handed over to this member. */
+  @VisibleForTesting
+  public void standForElection() {
+    member.standForElection();
+  }
+
+  /** Runs a change of voters or of leader, once the one before it is committed. */
+  private Promise<Done> change(Consumer<Proposals> change) {
+    return lane.start(
+        () -> {
+          Proposals proposals = member.proposals();
+          if (proposals == null) {
+            throw notLeading();
+          } else if (changing) {
+            throw refusal("another change is under way");
+          }
+          changing = true;
+          try {
+            // A new voter's disk knows nothing of a rest, so its ceiling must be in the log first.
+            member.endRest();
+            await(proposals, member::hasAppendedSinceRest);
+            await(proposals, proposals.leader()::mayChangeVoters);
+            change.accept(proposals);
+          } finally {
+            changing = false;
+          }
+        });
+  }
+
+  private void catchUp(Proposals proposals, Member learner) {
+    Leader leader = proposals.leader();
+    await(
+        proposals,
+        () -> !leader.lags(learner) || leader.silentTicks(learner) > JOINER_SILENCE_TICKS);
+    if (leader.lags(learner)) {
+      throw refusal(learner.getNode() + " does not answer");
+    }
+  }
+
+  /** Waits until most of the members have answered anew, or so many have long been silent. */
+  private boolean answers(Proposals proposals, List<Member> members) {
+    Leader leader = proposals.leader();
+    long round = leader.requestRound();
+    Predicate<Member> answered = each -> leader.hasAnswered(each, round);
+    Predicate<Member> mayAnswer =
+        each -> each.equals(member.self()) || leader.silentTicks(each) < Raft.ELECTION_TICKS;
+    await(
+        proposals,
+        () -> {
+          // Again and again, since a heartbeat can be lost.
+          leader.requestRound();
+          return isMajority(members, answered) || !isMajority(members, mayAnswer);
+        });
+    return isMajority(members, answered);
+  }
+
+  private static boolean isMajority(List<Member> members, Predicate<Member> counted) {
+    return 2 * members.stream().filter(counted).count() > members.size();
+  }
+
+  private void removeVoter(Proposals proposals, Member removed) {
+    List<Member> voters = proposals.leader().voters();
+    if (voters.equals(List.of(removed))) {
+      throw refusal("its last member cannot leave");
+    } else if (voters.contains(removed)) {
+      setVoters(proposals, voters.stream().filter(each -> !each.equals(removed)).toList());
+    }
+  }
+
+  /** A change counts at once, so one that its voters cannot commit might never be undone. */
+  private void setVoters(Proposals proposals, List<Member> voters) {
+    if (!answers(proposals, voters)) {
+      throw refusal("no majority of the new voters answers");
+    } else if (!proposals.equals(member.proposals())) {
+      throw notLeading();
+    }
+    proposals.leader().changeVoters(voters);
+    await(proposals, proposals.leader()::mayChangeVoters);
+  }
+
+  /** One that fails costs nothing but the pause, since no read rests on a lease. */
+  private void handOver(Proposals proposals, Member successor) {
+    Deadline deadline = lane.deadline(HANDOVER_MILLIS);
+    Failure late = refusal(successor.getNode() + " did not take over");
+    proposals.setPaused(true);
+    try {
+      while (proposals.equals(member.proposals()) && !proposals.leader().handOver(successor)) {
+        deadline.backOff(0, late);
+      }
+      for (int tries = 0; !Objects.equals(successor, member.leader()); tries++) {
+        deadline.backOff(tries, late);
+      }
+    } finally {
+      proposals.setPaused(false);
+      member.wake();
+    }
+  }
+
+  /**
+   * Waits for as long as the term lasts. Changes are rare, so it polls. The condition can come true
+   * as the term ends, as when a leader removes itself. So it, and whatever is decided afterwards,
+   * must rest on the term's {@link Leader} and not on the log, which a later leader writes to.
+   */
+  private void await(Proposals proposals, BooleanSupplier condition) {
+    for (long pause = 1;
+        !condition.getAsBoolean();
+        pause = Math.min(2 * pause, Driver.TICK_MILLIS)) {
+      if (!proposals.equals(member.proposals())) {
+        throw notLeading();
+      }
+      member.wake();
+      lane.sleep(pause);
+    }
+  }
+
+  private Failure notLeading() {
+    return Failure.Kind.WRONG_REPLICA.because(
+        "this member of group " + member.group() + " does not lead");
+  }
+
+  private Failure refusal(String reason) {
+    return UNAVAILABLE.because("group " + member.group() + ": " + reason);
+  }
+}

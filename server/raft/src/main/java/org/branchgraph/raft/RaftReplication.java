@@ -1,0 +1,249 @@
+package org.branchgraph.raft;
+
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Maps;
+import java.io.Closeable;
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.raft.wal.Wal;
+
+/**
+ * A node's Raft groups. Create it before any state machine reads the store, and close it before the
+ * lanes, the transport and the store.
+ */
+public final class RaftReplication implements Replication, Closeable {
+  private static final long CHORES_MILLIS = 2 * Driver.TICK_MILLIS;
+  private static final long SEAL_MILLIS = 1000;
+
+  /** What the node must act on. At most one call comes, on any thread, and must not wait there. */
+  public interface Alarms {
+    /** The disk is old, empty or corrupt: set the data aside, and rejoin without founding. */
+    void outdated(String evidence);
+
+    /** A disk failed or an invariant broke: halt. */
+    void failed(Throwable cause);
+  }
+
+  private final Map<Integer, EntryLog> logs = new ConcurrentSkipListMap<>();
+  private final Map<Integer, GroupMember> members = new ConcurrentHashMap<>();
+  private final List<Driver> drivers = new CopyOnWriteArrayList<>();
+  private final Wires wires;
+  private final Checkpoints.Policy policy;
+  private final LongSupplier wallMillis;
+  private final Host host;
+
+  /**
+   * Recovers the log in the folder, and finishes any snapshot that was being loaded.
+   *
+   * @throws DamagedLogException if the node must set its data aside
+   */
+  public RaftReplication(Path folder, Wires wires, Store store, Alarms alarms) throws IOException {
+    this(folder, wires, store, alarms, policyFor(folder));
+  }
+
+  private static Checkpoints.Policy policyFor(Path folder) throws IOException {
+    long diskBytes = Files.createDirectories(folder).toFile().getTotalSpace();
+    return Checkpoints.Policy.forNode(Runtime.getRuntime().maxMemory(), diskBytes);
+  }
+
+  RaftReplication(Path folder, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
+      throws IOException {
+    this(alarm -> Platform.local(folder, alarm), wires, store, new Alarm(alarms), policy);
+  }
+
+  /** On a machine other than the one that runs this process, such as a simulated one. */
+  public RaftReplication(
+      Platform platform, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
+      throws IOException {
+    this(unused -> platform, wires, store, new Alarm(alarms), policy);
+  }
+
+  private RaftReplication(
+      Function<Alarm, Platform> machine,
+      Wires wires,
+      Store store,
+      Alarm alarm,
+      Checkpoints.Policy policy)
+      throws IOException {
+    this.wires = wires;
+    this.policy = policy;
+    Platform platform = machine.apply(alarm);
+    wallMillis = platform.wallMillis();
+    Wal wal =
+        new Wal(
+            platform.folder(), platform.segmentBytes(), 2 * policy.segments(), platform.salts());
+    EntryLog own = new EntryLog(new Ledger(Ceiling.GROUP, wal, wallMillis), wal);
+    logs.put(Ceiling.GROUP, own);
+    host =
+        new Host(
+            platform.folder(),
+            wal,
+            new Doubts(),
+            new Ceiling(own.ledger(), wal, platform.syncs()),
+            store,
+            platform.syncs(),
+            platform.workers(),
+            alarm,
+            new Transfers(platform.transferRate()));
+    try {
+      recover();
+    } catch (IOException e) {
+      wal.close();
+      throw e;
+    }
+    Inbox inbox = new Inbox(members, drivers, wires.pulse(), alarm);
+    List.of(wires.log(), wires.pulse(), wires.bulk()).forEach(wire -> wire.listen(inbox));
+  }
+
+  private void recover() throws IOException {
+    host.wal().recover((position, record) -> log(record.getInt()).replay(position, record));
+    for (EntryLog log : logs.values()) {
+      log.finishReplay();
+      new Spool(host.folder(), host.store(), host.wal(), log.ledger()).recover();
+    }
+    if (host.wal().seal().isBroken()) {
+      host.doubts()
+          .raise(Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet());
+    }
+  }
+
+  @Override
+  public RaftLog open(int group, Member self, Lane lane, StateMachine machine) {
+    Invariants.check(!members.containsKey(group), "one member of a group on a node");
+    EntryLog entries = log(group);
+    Opening opening =
+        host.alarm().silenced()
+            ? Opening.BARRED
+            : Opening.of(entries, self, machine, host.store(), host.alarm());
+    GroupMember member = new GroupMember(self, entries, machine, host, driverOf(lane));
+    if (opening == Opening.BARRED) {
+      member.stop();
+      return new RaftLog(member, () -> {});
+    }
+    members.put(group, member);
+    if (host.wal().seal().isBroken()) {
+      // An old folder may have forgotten that it ever had this member.
+      host.doubts().add(group);
+    }
+    member.start(opening);
+    return new RaftLog(member, () -> erase(group, lane));
+  }
+
+  @Override
+  public void applyWholeLog(int group, StateMachine machine) {
+    GroupMember member = members.get(group);
+    if (member == null) {
+      return;
+    }
+    member.stop().settle();
+    machine.follow(null);
+    if (machine.appliedIndex() > 0) {
+      EntryLog entries = log(group);
+      Applier applier = new Applier(entries, machine);
+      while (applier.applyUpTo(entries.lastIndex(), false)) {
+        member.driver().lane().sleep(0);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    silence();
+    host.syncs().stop();
+    host.workers().stop();
+    try {
+      host.wal().close();
+    } catch (IOException e) {
+      throw new IOError(e);
+    }
+  }
+
+  /** Stops all messages, as a crash would. */
+  @VisibleForTesting
+  void silence() {
+    host.alarm().silence();
+  }
+
+  EntryLog log(int group) {
+    return logs.computeIfAbsent(
+        group, unused -> new EntryLog(new Ledger(group, host.wal(), wallMillis), host.wal()));
+  }
+
+  private void erase(int group, Lane lane) {
+    EntryLog entries = log(group);
+    entries.retire();
+    host.workers().start(lane, () -> host.wal().sync(entries.ledger().restate())).await();
+    members.remove(group);
+    host.transfers().forget(group);
+    host.doubts().clear(group);
+  }
+
+  /** The first lane to have a member also looks after the log. */
+  private synchronized Driver driverOf(Lane lane) {
+    for (Driver driver : drivers) {
+      if (driver.lane().equals(lane)) {
+        return driver;
+      }
+    }
+    Driver driver = new Driver(lane, host, wires);
+    drivers.add(driver);
+    if (drivers.size() == 1) {
+      startChores(lane);
+    }
+    return driver;
+  }
+
+  private void startChores(Lane lane) {
+    Wal wal = host.wal();
+    long startNanos = lane.nanos();
+    repeat(
+        lane, CHORES_MILLIS, new Checkpoints(host, policy, logs.values(), drivers, lane)::runIfDue);
+    repeat(
+        lane,
+        CHORES_MILLIS,
+        () -> {
+          if (wal.lacksSpares()) {
+            host.workers().start(lane, wal::prepareSpares).await();
+          }
+        });
+    repeat(
+        lane,
+        SEAL_MILLIS,
+        () -> {
+          if (host.doubts()
+              .areCleared(members.keySet(), (lane.nanos() - startNanos) / 1_000_000_000)) {
+            host.workers().start(lane, this::renewSeal).await();
+          }
+        });
+  }
+
+  private void renewSeal() throws IOException {
+    if (host.wal().seal().isBroken()) {
+      // The members have caught up, but perhaps only in memory.
+      logs.values().forEach(log -> host.wal().sync(log.ledger().receipt().position()));
+    }
+    host.wal().seal().renew();
+  }
+
+  /** At moments when the lane wakes for a tick anyway. */
+  private void repeat(Lane lane, long millis, Runnable chore) {
+    lane.onMultipleOf(
+        millis,
+        () -> lane.start(host.alarm().guard(chore)).onDone(unused -> repeat(lane, millis, chore)));
+  }
+}

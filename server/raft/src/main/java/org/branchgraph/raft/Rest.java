@@ -1,0 +1,53 @@
+package org.branchgraph.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** Whether a member rests, and the stamps that its rests have yielded. */
+final class Rest {
+  private final GroupMember member;
+  private @Nullable Cohort cohort;
+  private Runnable ended = () -> {};
+  private long index;
+  private long closed;
+  private long ceiling;
+
+  Rest(GroupMember member) {
+    this.member = member;
+  }
+
+  boolean isOn() {
+    return cohort != null;
+  }
+
+  /** Of the last entry before the latest rest. */
+  long index() {
+    return index;
+  }
+
+  long closed() {
+    return cohort == null ? closed : Math.max(closed, cohort.closedFor(member));
+  }
+
+  long ceiling() {
+    return cohort == null ? ceiling : Math.max(ceiling, cohort.ceilingFor(member));
+  }
+
+  void begin(Cohort joined, long lastIndex, Runnable whenEnded) {
+    cohort = joined;
+    index = lastIndex;
+    ended = whenEnded;
+    member.driver().rest(member);
+  }
+
+  void end() {
+    Cohort left = cohort;
+    if (left != null) {
+      closed = closed();
+      ceiling = ceiling();
+      cohort = null;
+      member.driver().resume(member);
+      left.release(member);
+      ended.run();
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package org.branchgraph.raft.wal;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Tells a log that may have been restored from one that only lost its process or its power. */
+public interface Seal extends Closeable {
+
+  /** Whether the log may have forgotten writes. It stays so, over restarts, until it is renewed. */
+  boolean isBroken();
+
+  /** Declares the log current. One caller at a time. */
+  void renew() throws IOException;
+
+  /** Notes a batch that has been synced. One caller at a time. */
+  void advance(long batch);
+}

@@ -1,0 +1,68 @@
+package org.branchgraph.storage;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Hands out memory in huge pages, where the kernel has them. A look-up in a large cache otherwise
+ * waits as long for the page tables as for its data. Thread-safe.
+ */
+@SuppressWarnings("restricted")
+final class HugePages implements SegmentAllocator {
+  private static final int MADV_HUGEPAGE = 14;
+  private static final long PAGE_BYTES = 2 << 20;
+  private static final MethodHandle CALLOC =
+      link("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ADDRESS));
+  private static final MethodHandle MADVISE =
+      link("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+
+  private final SegmentAllocator slices;
+
+  /** The memory is zero, becomes resident as it is used, and is freed with the arena. */
+  HugePages(Arena arena, long bytes) {
+    try {
+      MemorySegment block = (MemorySegment) CALLOC.invokeExact(1L, bytes + PAGE_BYTES);
+      if (block.address() == 0) {
+        throw new OutOfMemoryError("cannot reserve %d MiB for rows".formatted(bytes >> 20));
+      }
+      MemorySegment pages =
+          block
+              .reinterpret(bytes + PAGE_BYTES, arena, HugePages::free)
+              .asSlice(Math.floorMod(-block.address(), PAGE_BYTES), bytes);
+      // It is only advice, so a refusal changes nothing.
+      int _ = (int) MADVISE.invokeExact(pages, bytes, MADV_HUGEPAGE);
+      slices = SegmentAllocator.slicingAllocator(pages);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void free(MemorySegment block) {
+    try {
+      FREE.invokeExact(block);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static MethodHandle link(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+  }
+
+  @Override
+  public synchronized MemorySegment allocate(long byteSize, long byteAlignment) {
+    return slices.allocate(byteSize, byteAlignment);
+  }
+}

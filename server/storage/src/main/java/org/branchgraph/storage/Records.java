@@ -1,0 +1,316 @@
+package org.branchgraph.storage;
+
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.storage.Tier.Piece;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The graph's records that have left the write buffer, in {@link Tier}s. Their {@link Layout} is
+ * one value in RocksDB, written in one batch with the other columns' changes, so a crash takes all
+ * columns back to the same moment. A table is durable before a layout names it, and is deleted only
+ * after a layout without it is durable. Thread-safe.
+ */
+final class Records implements AutoCloseable {
+  /** It sorts before the records that earlier formats kept in the same family. */
+  static final byte[] LAYOUT_KEY = {};
+
+  /** RocksDB leaves files with such names alone. */
+  private static final String FILE_PREFIX = "records-";
+
+  private final RocksDB db;
+  private final List<ColumnFamilyHandle> families;
+  private final ColumnFamilyHandle family;
+  private final Path dir;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+
+  /** For both tables and tiers. */
+  private final AtomicLong lastNumber = new AtomicLong();
+
+  private final AtomicLong fileBytes = new AtomicLong();
+  private final List<Table> obsolete = new ArrayList<>();
+
+  /** What has been erased since the merge under way took its layout. */
+  private @Nullable List<Interval> erased;
+
+  private volatile Layout layout;
+
+  /**
+   * @param family the one of the families that holds the layout
+   */
+  Records(RocksDB db, List<ColumnFamilyHandle> families, ColumnFamilyHandle family)
+      throws IOException, RocksDBException {
+    this.db = db;
+    this.families = families;
+    this.family = family;
+    dir = Path.of(db.getName());
+    byte[] stored = db.get(family, LAYOUT_KEY);
+    layout =
+        stored == null
+            ? new Layout(List.of())
+            : Layout.decode(stored, number -> new Table(number, pathOf(number)));
+    Set<Path> named = new HashSet<>();
+    for (Table table : layout.tables) {
+      named.add(table.path);
+      fileBytes.addAndGet(table.bytes);
+      lastNumber.accumulateAndGet(table.number, Math::max);
+    }
+    layout.tiers.forEach(tier -> lastNumber.accumulateAndGet(tier.number(), Math::max));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, Records::isTable)) {
+      for (Path file : files) {
+        if (!named.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private Path pathOf(long number) {
+    return dir.resolve(FILE_PREFIX + number + ".sst");
+  }
+
+  static boolean isTable(Path file) {
+    return file.getFileName().toString().startsWith(FILE_PREFIX);
+  }
+
+  /** Reads the table against its checksums, unless a merge has replaced it. Slow. */
+  void verify(Path file) {
+    Layout seen = hold();
+    try {
+      seen.tables.stream().filter(table -> table.path.equals(file)).forEach(Table::verify);
+    } catch (IOError e) {
+      if (layout.tables.stream().anyMatch(table -> table.path.equals(file))) {
+        throw e;
+      }
+    } finally {
+      seen.release();
+    }
+  }
+
+  /** The present one, which the caller must release. */
+  Layout hold() {
+    for (Layout seen = layout; ; ) {
+      if (seen.tryHold()) {
+        return seen;
+      }
+      Invariants.check(!seen.equals(layout), "a store is read while it is open");
+      seen = layout;
+    }
+  }
+
+  void read(KeyRange range, boolean mayWait, Reading reading) {
+    Layout seen = hold();
+    reading.held.add(seen);
+    Interval keys = Interval.of(range);
+    boolean isSingle = Prefixes.isSingle(range);
+    for (Tier tier : seen.tiers) {
+      if (!isSingle || tier.mayHave(keys, mayWait)) {
+        reading.sources.add(tier.read(keys, mayWait));
+      }
+    }
+  }
+
+  long approximateBytes(Interval keys) {
+    Layout seen = hold();
+    try {
+      return seen.tiers.stream().mapToLong(tier -> tier.approximateBytes(keys)).sum();
+    } finally {
+      seen.release();
+    }
+  }
+
+  /** Obsolete tables included. */
+  long fileBytes() {
+    return fileBytes.get();
+  }
+
+  /** To look at. Only a layout that is held can be read. */
+  List<Tier> tiers() {
+    return layout.tiers;
+  }
+
+  /**
+   * Moves the source on by up to a table's worth, which is returned unless it would be empty. The
+   * caller holds the table.
+   *
+   * @param older a deletion is kept only if one of these may have its key
+   */
+  @Nullable Piece write(Source source, List<Tier> older, long bytesMax) throws IOException {
+    byte[] first = nextToKeep(source, older);
+    if (first == null) {
+      return null;
+    }
+    long number = lastNumber.incrementAndGet();
+    Path path = pathOf(number);
+    try (TableWriter writer = new TableWriter(path)) {
+      for (byte[] key = first; key != null && writer.bytes() < bytesMax; ) {
+        writer.add(key, source.isDeletion() ? null : source.value());
+        source.next();
+        key = nextToKeep(source, older);
+      }
+      writer.finish();
+      syncFolder(dir);
+      Table table = new Table(number, path);
+      fileBytes.addAndGet(table.bytes);
+      return new Piece(table, new Interval(first, Interval.after(writer.lastKey())), table.bytes);
+    } catch (IOException | RuntimeException | Error e) {
+      Files.deleteIfExists(path);
+      throw e;
+    }
+  }
+
+  static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  private static byte @Nullable [] nextToKeep(Source source, List<Tier> older) {
+    for (byte[] key = source.key; key != null; key = source.key) {
+      if (!source.isDeletion() || mayHave(older, new Interval(key, Interval.after(key)))) {
+        return key;
+      }
+      source.next();
+    }
+    return null;
+  }
+
+  private static boolean mayHave(List<Tier> tiers, Interval key) {
+    for (int i = tiers.size() - 1; i >= 0; i--) {
+      if (tiers.get(i).mayHave(key, true)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Erases the intervals, lays the changes over what is left, and writes the batch with that. */
+  void add(List<Interval> cleared, Source changes, WriteBatch batch)
+      throws IOException, RocksDBException {
+    Layout seen = hold();
+    Piece piece;
+    try {
+      piece = write(changes, seen.tiers, Long.MAX_VALUE);
+    } finally {
+      seen.release();
+    }
+    synchronized (this) {
+      List<Tier> tiers = new ArrayList<>(layout.tiers);
+      cleared.forEach(keys -> tiers.replaceAll(tier -> tier.without(keys)));
+      if (erased != null) {
+        erased.addAll(cleared);
+      }
+      if (piece != null) {
+        tiers.addFirst(new Tier(piece.table().number, List.of(piece)));
+      }
+      if (piece == null && cleared.isEmpty()) {
+        db.write(unlogged, batch);
+      } else {
+        install(tiers, piece, batch);
+      }
+    }
+  }
+
+  /** As {@link #hold}, for the one merge at a time that goes on to {@link #replace}. */
+  synchronized Layout holdForMerge() {
+    erased = new ArrayList<>();
+    return hold();
+  }
+
+  /** Puts the piece in place of these keys of the tiers from one number down to another. */
+  synchronized void replace(
+      long newest, long oldest, Interval keys, @Nullable Piece piece, WriteBatch batch)
+      throws IOException, RocksDBException {
+    List<Tier> tiers = new ArrayList<>();
+    Tier target = new Tier(oldest, List.of());
+    for (Tier tier : layout.tiers) {
+      if (tier.number() == oldest) {
+        target = tier.without(keys);
+      } else {
+        tiers.add(tier.number() > oldest && tier.number() <= newest ? tier.without(keys) : tier);
+      }
+    }
+    target = piece == null ? target : target.with(piece);
+    for (Interval gone : erased == null ? List.<Interval>of() : erased) {
+      target = target.without(gone.within(keys));
+    }
+    erased = null;
+    tiers.add(target);
+    tiers.sort(Comparator.comparingLong(Tier::number).reversed());
+    install(tiers, piece, batch);
+  }
+
+  private void install(List<Tier> tiers, @Nullable Piece added, WriteBatch batch)
+      throws IOException, RocksDBException {
+    Layout former = layout;
+    Layout next = new Layout(tiers);
+    batch.put(family, LAYOUT_KEY, next.encode());
+    db.write(unlogged, batch);
+    layout = next;
+    Set<Table> gone = new HashSet<>(former.tables);
+    if (added != null) {
+      gone.add(added.table());
+      added.table().release();
+    }
+    gone.removeAll(next.tables);
+    obsolete.addAll(gone);
+    former.release();
+  }
+
+  /** What the next flush will free. */
+  synchronized long obsoleteBytes() {
+    return obsolete.stream().mapToLong(table -> table.bytes).sum();
+  }
+
+  /** Makes all that RocksDB has been given durable, and deletes the tables that it leaves out. */
+  void flush() throws IOException, RocksDBException {
+    List<Table> gone;
+    synchronized (this) {
+      gone = List.copyOf(obsolete);
+      obsolete.clear();
+    }
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      db.flush(options, families);
+    }
+    for (Table table : gone) {
+      Files.deleteIfExists(table.path);
+      fileBytes.addAndGet(-table.bytes);
+    }
+  }
+
+  /** Makes a folder of hard links to RocksDB's files, and to the tables that they name. */
+  synchronized void linkTo(Path folder) throws IOException, RocksDBException {
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(folder.toString());
+    }
+    for (Table table : layout.tables) {
+      Files.createLink(folder.resolve(table.path.getFileName()), table.path);
+    }
+    syncFolder(folder);
+  }
+
+  @Override
+  public void close() {
+    layout.release();
+    unlogged.close();
+  }
+}

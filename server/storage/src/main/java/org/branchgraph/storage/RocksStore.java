@@ -1,0 +1,388 @@
+package org.branchgraph.storage;
+
+import java.io.File;
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.ByteCache;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Room;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * The {@link Store} of a real node. Writes gather in a {@link WriteBuffer}. From there the graph's
+ * records go to the tables of {@link Records}, and the other columns to RocksDB.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+  private static final int COPY_BATCH_BYTES = 1 << 20;
+  private static final long TABLE_BYTES = 64 << 20;
+
+  private final Tuning tuning;
+  private final RocksDB db;
+  private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
+  private final WriteBuffer buffer;
+  private final Records records;
+  private final TierMerger merger;
+  private final DiskActivity disk;
+  private final java.lang.foreign.Arena offHeap = java.lang.foreign.Arena.ofShared();
+  private final ByteCache cache;
+  private final Compactor compactor;
+  private final CompactionGuard guard;
+  private final LongSupplier freeBytes;
+  private final File dir;
+
+  private RocksStore(
+      Tuning tuning,
+      RocksDB db,
+      List<ColumnFamilyHandle> handles,
+      Records records,
+      LongSupplier freeBytes,
+      DiskActivity disk) {
+    this.disk = disk;
+    cache = new ByteCache(new HugePages(offHeap, tuning.rowBytes()), tuning.rowBytes());
+    this.tuning = tuning;
+    this.db = db;
+    for (int i = 0; i < handles.size(); i++) {
+      families.put(Tuning.COLUMNS.get(i), handles.get(i));
+    }
+    this.records = records;
+    this.freeBytes = freeBytes;
+    dir = new File(db.getName());
+    compactor = new Compactor(db, this::room);
+    guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()));
+    buffer = new WriteBuffer(tuning.logBytes(), this::takeOver);
+    merger = new TierMerger(records, tuning.tableBytes(), freeBytes, buffer::fail);
+  }
+
+  /**
+   * Opens the store in a folder, or creates it there.
+   *
+   * @param memoryBytes for write buffers and caches together
+   * @param cores how many the node may use
+   * @param filesMax how many it may keep open
+   */
+  public static RocksStore open(Path dir, long memoryBytes, int cores, int filesMax) {
+    return open(dir, memoryBytes, cores, filesMax, dir.toFile()::getUsableSpace);
+  }
+
+  static RocksStore open(
+      Path dir, long memoryBytes, int cores, int filesMax, LongSupplier freeBytes) {
+    return open(dir, memoryBytes, cores, filesMax, freeBytes, new DiskActivity(), TABLE_BYTES);
+  }
+
+  static RocksStore open(
+      Path dir,
+      long memoryBytes,
+      int cores,
+      int filesMax,
+      LongSupplier freeBytes,
+      DiskActivity disk,
+      long tableBytes) {
+    RocksDB.loadLibrary();
+    Tuning tuning = new Tuning(memoryBytes, cores, dir.toFile().getTotalSpace(), tableBytes);
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    List<Runnable> undo = new ArrayList<>(List.<Runnable>of(tuning::close));
+    try {
+      RocksDB db = RocksDB.open(tuning.database(), dir.toString(), tuning.columns(), handles);
+      undo.add(db::close);
+      // Unbounded, every blob file would stay open, and each flush of content leaves one. Bounded
+      // from the start, RocksDB would check only a few of its tables when it opens.
+      db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(filesMax).build());
+      ColumnFamilyHandle graph = handles.get(Tuning.COLUMNS.indexOf(Column.GRAPH));
+      Records records = new Records(db, handles, graph);
+      undo.add(records::close);
+      new RecordMigration(db, graph, records, tuning.tableBytes()).run();
+      RocksStore store = new RocksStore(tuning, db, handles, records, freeBytes, disk);
+      undo.clear();
+      return store;
+    } catch (IOException | RocksDBException e) {
+      throw new IOError(e);
+    } finally {
+      undo.reversed().forEach(Runnable::run);
+    }
+  }
+
+  /** Whether the error says that stored bytes are wrong, as opposed to the disk being unusable. */
+  public static boolean isCorruption(Throwable error) {
+    return error instanceof DamagedTableException
+        || (error instanceof RocksDBException e
+            && e.getStatus() != null
+            && e.getStatus().getCode() == Status.Code.Corruption);
+  }
+
+  @Override
+  public byte @Nullable [] get(Column column, byte[] key) {
+    KeyRange only = new KeyRange(column, key, Interval.after(key));
+    if (column != Column.GRAPH) {
+      return buffer.get(only, () -> getStored(column, key));
+    }
+    try (Cursor cursor = scan(only)) {
+      return cursor.valid() ? cursor.value() : null;
+    }
+  }
+
+  private byte @Nullable [] getStored(Column column, byte[] key) {
+    try {
+      return db.get(family(column), key);
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  @Override
+  public Cursor scan(KeyRange range) {
+    return scan(range, true);
+  }
+
+  @Override
+  public Cursor scanOnce(KeyRange range) {
+    return scan(range, false);
+  }
+
+  private Cursor scan(KeyRange range, boolean fillsCache) {
+    return buffer.scan(
+        range,
+        reading -> {
+          if (range.column() == Column.GRAPH) {
+            records.read(range, true, reading);
+          } else {
+            reading.sources.add(
+                new RocksSource(db, family(range.column()), range.to(), fillsCache));
+            reading.sources.getLast().seek(range.from());
+          }
+        });
+  }
+
+  @Override
+  public boolean mayWaitForDisk() {
+    return disk.isRecent();
+  }
+
+  @Override
+  public Cursor scanWithoutWaiting(KeyRange range) {
+    Invariants.check(
+        range.column() == Column.GRAPH && Prefixes.isSingle(range), "a lane scans one position");
+    boolean mayWait = !disk.isRecent();
+    return buffer.scan(range, reading -> records.read(range, mayWait, reading));
+  }
+
+  @Override
+  public ByteCache cache() {
+    return cache;
+  }
+
+  @Override
+  public void write(Batch batch) {
+    buffer.write(batch);
+  }
+
+  /** How long writers have waited, in all, for a full write buffer to reach the disk. */
+  public double stalledSeconds() {
+    return buffer.stalledNanos() / 1e9;
+  }
+
+  private void takeOver(Memtable memtable) {
+    try (WriteBatch batch = new WriteBatch()) {
+      addChanges(memtable, Column.META, batch);
+      addChanges(memtable, Column.CONTENT, batch);
+      Reading graph = new Reading();
+      memtable.read(Interval.ALL.in(Column.GRAPH), graph);
+      records.add(
+          graph.clears.stream().map(MergedSource.Clear::keys).toList(), graph.merge(), batch);
+      merger.wake();
+    } catch (IOException | RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  private void addChanges(Memtable memtable, Column column, WriteBatch batch)
+      throws RocksDBException {
+    Reading reading = new Reading();
+    memtable.read(Interval.ALL.in(column), reading);
+    for (MergedSource.Clear clear : reading.clears) {
+      batch.deleteRange(family(column), clear.keys().from(), clear.keys().to());
+    }
+    for (Source change = reading.merge(); change.key != null; change.next()) {
+      if (change.isDeletion()) {
+        batch.delete(family(column), change.key);
+      } else {
+        batch.put(family(column), change.key, change.value());
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    buffer.drain();
+    try {
+      records.flush();
+    } catch (IOException | RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  @Override
+  public Room room() {
+    return room(freeBytes.getAsLong());
+  }
+
+  private Room room(long free) {
+    return new Room(dir.getTotalSpace(), free, tuning.files().getTotalSize() + records.fileBytes());
+  }
+
+  @Override
+  public long approximateBytes(KeyRange range) {
+    return buffer.approximateBytes(range)
+        + (range.column() == Column.GRAPH
+            ? records.approximateBytes(Interval.of(range))
+            : approximateBytesInRocksDb(range));
+  }
+
+  private long approximateBytesInRocksDb(KeyRange range) {
+    ColumnFamilyHandle family = family(range.column());
+    try (Slice from = new Slice(range.from());
+        Slice to = new Slice(range.to())) {
+      List<Range> ranges = List.of(new Range(from, to));
+      long files = db.getApproximateSizes(family, ranges, SizeApproximationFlag.INCLUDE_FILES)[0];
+      long buffered = db.getApproximateMemTableStats(family, ranges.getFirst()).size;
+      return buffered + files + blobShare(family, files);
+    }
+  }
+
+  /** Blob files are not ordered by key, so a range is given its share of the keys' files. */
+  private long blobShare(ColumnFamilyHandle family, long rangeFileBytes) {
+    double share = rangeFileBytes / Math.max(1.0, property(family, "live-sst-files-size"));
+    return (long) (Math.min(1, share) * property(family, "live-blob-file-size"));
+  }
+
+  @Override
+  public boolean reclaim(KeyRange range) {
+    buffer.drain();
+    try {
+      if (range.column() == Column.GRAPH) {
+        return merger.reclaim(Interval.of(range));
+      }
+      return compactor.compact(family(range.column()), range)
+          && (range.column() != Column.CONTENT || compactor.repack(family(Column.CONTENT)));
+    } catch (IOException | RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  StoreFiles files() {
+    return new StoreFiles(db, records);
+  }
+
+  void ignoreReadsOfThisThread() {
+    disk.ignoreThisThread();
+  }
+
+  /** Slow. */
+  public boolean areTablesWhole() {
+    return succeeds(() -> files().tables().forEach(files()::verifyTable));
+  }
+
+  /** Whether all of the range can be read, and matches its checksums. Slow. */
+  public boolean isWhole(KeyRange range) {
+    return succeeds(
+        () -> {
+          try (Cursor cursor = scanOnce(range)) {
+            while (cursor.valid()) {
+              cursor.next();
+            }
+          }
+        });
+  }
+
+  private static boolean succeeds(Runnable reading) {
+    try {
+      reading.run();
+      return true;
+    } catch (IOError e) {
+      return false;
+    }
+  }
+
+  /** Slow. */
+  public void copy(KeyRange range, Store target) {
+    try (Cursor cursor = scanOnce(range)) {
+      while (cursor.valid()) {
+        Batch batch = new Batch();
+        for (long bytes = 0; cursor.valid() && bytes < COPY_BATCH_BYTES; cursor.next()) {
+          byte[] value = cursor.value();
+          batch.put(range.column(), cursor.key(), value);
+          bytes += cursor.key().length + value.length;
+        }
+        target.write(batch);
+      }
+    }
+  }
+
+  /** Makes a new folder with the store as it is now, of hard links, which take no room yet. */
+  public void linkTo(Path folder) {
+    buffer.drain();
+    try {
+      records.linkTo(folder);
+    } catch (IOException | RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  /** The size of the store's files. */
+  public long diskBytes() {
+    return sum("total-sst-files-size") + sum("total-blob-file-size") + records.fileBytes();
+  }
+
+  /** How much compaction has yet to rewrite; if this keeps growing, the disk is too slow. */
+  public long compactionDebtBytes() {
+    return sum("estimate-pending-compaction-bytes") + merger.debtBytes();
+  }
+
+  private long sum(String property) {
+    return families.values().stream().mapToLong(family -> property(family, property)).sum();
+  }
+
+  private long property(ColumnFamilyHandle family, String name) {
+    try {
+      return db.getLongProperty(family, "rocksdb." + name);
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
+  private ColumnFamilyHandle family(Column column) {
+    return Objects.requireNonNull(families.get(column));
+  }
+
+  /** Drops what was not flushed, as a crash does. Nothing may be using the store. */
+  @Override
+  public void close() {
+    guard.close();
+    buffer.close();
+    merger.close();
+    records.close();
+    offHeap.close();
+    db.close();
+    tuning.close();
+  }
+}

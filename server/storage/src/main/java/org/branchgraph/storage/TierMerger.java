@@ -1,0 +1,187 @@
+package org.branchgraph.storage;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.branchgraph.storage.Tier.Piece;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Keeps the tiers few and their tables mostly alive. A merge goes through the keys one table at a
+ * time, and each step is whole by itself, so it needs little room and may stop anywhere. The
+ * methods return false if they stopped early, for want of room or because the store is closing.
+ */
+final class TierMerger implements AutoCloseable {
+  /** A tier is merged with the newer ones once they are this many times its size. */
+  private static final int GROWTH = 3;
+
+  /** Smaller tiers count as this large, since they cost a read as much as any. */
+  private static final long TIER_BYTES_MIN = 256 << 10;
+
+  private static final double DEAD_SHARE_MAX = 1 / 3.0;
+  private static final int FREE_BYTES_PER_WRITTEN = 4;
+
+  private final Records records;
+  private final long tableBytes;
+  private final LongSupplier freeBytes;
+  private final Semaphore due = new Semaphore(0);
+  private final Thread thread;
+  private volatile boolean closed;
+
+  TierMerger(Records records, long tableBytes, LongSupplier freeBytes, Consumer<Throwable> failed) {
+    this.records = records;
+    this.tableBytes = tableBytes;
+    this.freeBytes = freeBytes;
+    thread = Thread.ofPlatform().name("store-merger").daemon().start(() -> work(failed));
+  }
+
+  /** To be told when the tiers have changed. */
+  void wake() {
+    due.release();
+  }
+
+  private void work(Consumer<Throwable> failed) {
+    try {
+      for (due.acquireUninterruptibly(); !closed; due.acquireUninterruptibly()) {
+        due.drainPermits();
+        synchronized (this) {
+          var _ = mergeDue(0) && rewriteDeadTables();
+        }
+        // Less can wait for the next flush, which spares RocksDB some tiny files.
+        if (!closed && records.obsoleteBytes() >= tableBytes / 4) {
+          records.flush();
+        }
+      }
+    } catch (IOException | RocksDBException | RuntimeException | Error e) {
+      failed.accept(e);
+    }
+  }
+
+  /** Leaves nothing on the disk of what was deleted among the keys. */
+  synchronized boolean reclaim(Interval keys) throws IOException, RocksDBException {
+    // Tables that are wholly dead need no room to go.
+    records.flush();
+    List<Tier> tiers = records.tiers();
+    boolean done =
+        tiers.isEmpty()
+            || (merge(tiers.getFirst().number(), tiers.getLast().number(), keys)
+                && rewriteDeadTables());
+    records.flush();
+    return done;
+  }
+
+  /** How much the merges that are due would read. */
+  long debtBytes() {
+    return dueAmong(records.tiers()).stream().mapToLong(Tier::bytes).sum();
+  }
+
+  /** Among the tiers from this number on. */
+  private boolean mergeDue(long oldest) throws IOException, RocksDBException {
+    while (true) {
+      List<Tier> tiers =
+          dueAmong(records.tiers().stream().filter(tier -> tier.number() >= oldest).toList());
+      if (tiers.isEmpty()) {
+        return true;
+      } else if (!merge(tiers.getFirst().number(), tiers.getLast().number(), Interval.ALL)) {
+        return false;
+      }
+    }
+  }
+
+  private static List<Tier> dueAmong(List<Tier> tiers) {
+    int count = 0;
+    long newer = 0;
+    for (int i = 0; i < tiers.size(); i++) {
+      long bytes = Math.max(TIER_BYTES_MIN, tiers.get(i).bytes());
+      // The slack lets four tiers of nearly the same size go together.
+      count = newer >= (GROWTH - 0.5) * bytes ? i + 1 : count;
+      newer += bytes;
+    }
+    return tiers.subList(0, count);
+  }
+
+  private boolean rewriteDeadTables() throws IOException, RocksDBException {
+    for (Tier tier : records.tiers()) {
+      Map<Table, List<Piece>> byTable = new LinkedHashMap<>();
+      tier.pieces().forEach(p -> byTable.computeIfAbsent(p.table(), _ -> new ArrayList<>()).add(p));
+      for (List<Piece> pieces : byTable.values()) {
+        long alive = pieces.stream().mapToLong(Piece::bytes).sum();
+        Interval keys = new Interval(pieces.getFirst().keys().from(), pieces.getLast().keys().to());
+        if (alive < (1 - DEAD_SHARE_MAX) * pieces.getFirst().table().bytes
+            && !rewrite(tier.number(), keys)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** No other tier may be merged meanwhile, as that could take this one along. */
+  private boolean rewrite(long tier, Interval keys) throws IOException, RocksDBException {
+    for (Interval left = keys; !left.isEmpty(); left = step(tier, tier, left)) {
+      if (!mayStep(left)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Into the oldest of the tiers. */
+  private boolean merge(long newest, long oldest, Interval keys)
+      throws IOException, RocksDBException {
+    for (Interval left = keys; !left.isEmpty(); left = step(newest, oldest, left)) {
+      // The tiers that arrive during a long merge must not pile up.
+      if (!mergeDue(newest + 1) || !mayStep(left)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean mayStep(Interval left) throws IOException, RocksDBException {
+    long room = FREE_BYTES_PER_WRITTEN * Math.min(tableBytes, records.approximateBytes(left));
+    long obsolete = records.obsoleteBytes();
+    if (obsolete >= 2 * tableBytes || (obsolete > 0 && freeBytes.getAsLong() < room)) {
+      records.flush();
+    }
+    return !closed && freeBytes.getAsLong() >= room;
+  }
+
+  /** Returns the keys that are left. */
+  private Interval step(long newest, long oldest, Interval keys)
+      throws IOException, RocksDBException {
+    Layout layout = records.holdForMerge();
+    try (WriteBatch batch = new WriteBatch()) {
+      List<Source> sources = new ArrayList<>();
+      List<Tier> older = new ArrayList<>();
+      for (Tier tier : layout.tiers) {
+        if (tier.number() < oldest) {
+          older.add(tier);
+        } else if (tier.number() <= newest) {
+          sources.add(tier.read(keys, true));
+        }
+      }
+      Source merged = new MergedSource(sources, List.of());
+      Piece piece = records.write(merged, older, tableBytes);
+      byte[] reached = merged.key == null ? keys.to() : merged.key;
+      records.replace(newest, oldest, keys.endingAt(reached), piece, batch);
+      return keys.startingAt(reached);
+    } finally {
+      layout.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wake();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

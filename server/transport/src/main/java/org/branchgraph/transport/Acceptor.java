@@ -1,0 +1,122 @@
+package org.branchgraph.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.LinuxSocket;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts peers' connections, shakes hands, reads each one's {@link Hello}, and hands it to the
+ * lane that this names. It belongs to the loop for handshakes.
+ */
+final class Acceptor implements EpollIoHandle {
+  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+
+  /** Gives the process time to close something, if it has run out of descriptors. */
+  private static final long PAUSE_MILLIS = 1000;
+
+  private final Socket listener;
+  private final IoEventLoop loop;
+  private final Certificates certificates;
+  private final Lobby<TlsSocket> lobby;
+  private final Function<Hello, Links> destinations;
+
+  /** Netty puts an accepted socket's address here. */
+  private final byte[] address = new byte[26];
+
+  Acceptor(
+      Socket listener,
+      IoEventLoop loop,
+      Certificates certificates,
+      int handshakesMax,
+      Function<Hello, Links> destinations) {
+    this.listener = listener;
+    this.loop = loop;
+    this.certificates = certificates;
+    this.destinations = destinations;
+    lobby = new Lobby<>("peers", handshakesMax, TlsSocket::close);
+  }
+
+  void start() {
+    loop.register(this).syncUninterruptibly().getNow().submit(EpollIoOps.EPOLLIN);
+  }
+
+  @Override
+  public Socket fd() {
+    return listener;
+  }
+
+  @Override
+  public void handle(IoRegistration registration, IoEvent event) {
+    try {
+      for (int fd = listener.accept(address); fd >= 0; fd = listener.accept(address)) {
+        Socket socket = LinuxSocket.newSocket(fd);
+        String remote = String.valueOf(socket.remoteAddress());
+        new TlsSocket(socket, certificates.newServerEngine(), remote, new Stranger()).attach(loop);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot accept a peer's connection: {}", e.getMessage());
+      registration.submit(EpollIoOps.NONE);
+      loop.schedule(() -> registration.submit(EpollIoOps.EPOLLIN), PAUSE_MILLIS, MILLISECONDS);
+    }
+  }
+
+  @Override
+  public void close() {
+    Sockets.close(listener);
+  }
+
+  /** An accepted connection, until it has introduced itself. */
+  private final class Stranger implements TlsSocket.User {
+    private @Nullable TlsSocket socket;
+    private @Nullable Future<?> timeout;
+
+    @Override
+    public void attached(TlsSocket accepted) {
+      socket = accepted;
+      timeout = loop.schedule(accepted::close, Transport.HANDSHAKE_MILLIS_MAX, MILLISECONDS);
+      lobby.enter(accepted);
+    }
+
+    @Override
+    public void received(ByteBuffer bytes) throws ProtocolException {
+      Hello hello = Hello.read(bytes);
+      Links links = destinations.apply(hello);
+      Invariants.present(socket, "a socket")
+          .handOver(links.loop(), () -> links.accept(hello.node()));
+      closed();
+    }
+
+    @Override
+    public boolean hasBytes() {
+      return false;
+    }
+
+    @Override
+    public void fill(ByteBuffer bytes) {
+      throw new IllegalStateException("nothing is sent to a stranger");
+    }
+
+    @Override
+    public void closed() {
+      if (socket != null && timeout != null) {
+        lobby.leave(socket);
+        timeout.cancel(false);
+      }
+    }
+  }
+}

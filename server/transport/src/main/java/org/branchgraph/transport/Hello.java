@@ -1,0 +1,39 @@
+package org.branchgraph.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+
+/** The first frame of a connection: {@code version(2) traffic(1) lane(1) node}. */
+record Hello(Traffic traffic, int lane, String node) {
+  static final short WIRE_VERSION = 4;
+  static final int LANES_MAX = 256;
+  private static final int FIXED_BYTES = 4;
+
+  /** Reads a TLS record that holds nothing else. */
+  static Hello read(ByteBuffer record) throws ProtocolException {
+    int length = record.remaining() < Integer.BYTES ? 0 : record.getInt(record.position());
+    byte[] frame = length < record.remaining() ? new FrameReader().next(record) : null;
+    if (frame == null || frame.length <= FIXED_BYTES) {
+      throw new ProtocolException("the peer did not introduce itself");
+    }
+    ByteBuffer in = ByteBuffer.wrap(frame);
+    short version = in.getShort();
+    int traffic = Byte.toUnsignedInt(in.get());
+    if (version != WIRE_VERSION || traffic >= Traffic.values().length) {
+      throw new ProtocolException(
+          "the peer speaks wire version %d and this node %d; run one release on both"
+              .formatted(version, WIRE_VERSION));
+    }
+    String node = new String(frame, FIXED_BYTES, frame.length - FIXED_BYTES, UTF_8);
+    return new Hello(Traffic.values()[traffic], Byte.toUnsignedInt(in.get()), node);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the wire format.
+  void write(ByteBuffer out) {
+    byte[] name = node.getBytes(UTF_8);
+    out.putInt(FIXED_BYTES + name.length).putShort(WIRE_VERSION);
+    out.put((byte) traffic.ordinal()).put((byte) lane).put(name);
+  }
+}

@@ -1,0 +1,114 @@
+package org.branchgraph.transport;
+
+import io.netty.channel.IoEventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The connections that carry one kind of traffic for one lane: for each peer, the one that frames
+ * leave by. It belongs to its loop.
+ */
+final class Links {
+  /** Spares a dead peer's address a dial for every frame. */
+  private static final long REDIAL_PAUSE_MILLIS = 25;
+
+  /** Two nodes that dial within this time of each other did so at once, and keep both. */
+  private static final long CROSSED_DIALS_MILLIS = 2000;
+
+  private final Transport transport;
+  private final PeerNetwork network;
+  private final Hello hello;
+  private final IoEventLoop loop;
+  private final Map<String, Connection> connections = new HashMap<>();
+  private final Set<String> failed = new HashSet<>();
+  private final Set<String> overflowing = new HashSet<>();
+
+  /** Those that were given frames in this turn, which then share a write. */
+  private final List<Connection> unflushed = new ArrayList<>();
+
+  private final Runnable flush = this::flush;
+
+  Links(Transport transport, PeerNetwork network, Hello hello, IoEventLoop loop) {
+    this.transport = transport;
+    this.network = network;
+    this.hello = hello;
+    this.loop = loop;
+  }
+
+  IoEventLoop loop() {
+    return loop;
+  }
+
+  Hello hello() {
+    return hello;
+  }
+
+  void send(String node, byte[] frame) {
+    Connection connection = connections.get(node);
+    if (connection == null) {
+      connection = new Connection(this, node, transport.newOutbox());
+      connections.put(node, connection);
+      transport.dial(this, connection, failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0);
+    }
+    if (!connection.hasBytes()) {
+      if (unflushed.isEmpty()) {
+        loop.execute(flush);
+      }
+      unflushed.add(connection);
+    }
+    // Later, so that the sender is not re-entered.
+    if (!connection.offer(frame) && overflowing.add(node)) {
+      loop.execute(() -> overflowed(node));
+    }
+  }
+
+  private void flush() {
+    // A connection that fails here tells the listener, who may send again.
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).flush();
+    }
+    unflushed.clear();
+  }
+
+  /** Any thread may call. */
+  void noteReach(String node, boolean reached) {
+    network.noteReach(node, reached);
+  }
+
+  /**
+   * A peer dials only when it has no connection, so an older one of ours may be dead at its end. It
+   * is left open all the same: after slow handshakes, the peer may be sending on it.
+   */
+  Connection accept(String node) {
+    network.noteReach(node, true);
+    Connection connection = new Connection(this, node, transport.newOutbox());
+    Connection earlier = connections.get(node);
+    if (earlier == null || earlier.ageMillis() > CROSSED_DIALS_MILLIS) {
+      connections.put(node, connection);
+    }
+    return connection;
+  }
+
+  /** Returns false if nobody listens yet. */
+  boolean deliver(String node, byte[] frame) {
+    return network.deliver(node, frame);
+  }
+
+  /** The end of one that has been replaced says nothing about the peer. */
+  void closed(Connection connection) {
+    String node = connection.node();
+    if (connections.remove(node, connection)) {
+      failed.add(node);
+      network.lost(node);
+    }
+  }
+
+  private void overflowed(String node) {
+    overflowing.remove(node);
+    network.lost(node);
+  }
+}

@@ -1,0 +1,87 @@
+package org.branchgraph.transport;
+
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.LinuxSocket;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+
+/** Makes the sockets for peers, none of which ever blocks. */
+final class Sockets {
+  /** The kernel drops a connection whose data go unacknowledged for this long; no pings needed. */
+  private static final int SILENCE_MILLIS_MAX = 2000;
+
+  private static final int KEEPALIVE_SECONDS = 60;
+
+  // Linux's numbers for the options that Netty sets only on its own channels.
+  private static final int IPPROTO_IP = 0;
+  private static final int IP_BIND_ADDRESS_NO_PORT = 24;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_KEEPIDLE = 4;
+  private static final int TCP_KEEPINTVL = 5;
+  private static final int TCP_USER_TIMEOUT = 18;
+
+  private interface Setup {
+    void apply(Socket socket) throws IOException;
+  }
+
+  private Sockets() {}
+
+  /** The sockets that it accepts inherit its options. */
+  static Socket listening(InetSocketAddress address) throws IOException {
+    return open(
+        socket -> {
+          socket.setReuseAddress(true);
+          socket.bind(resolved(address));
+          // The kernel lowers this to its own limit.
+          socket.listen(Integer.MAX_VALUE);
+        });
+  }
+
+  /** From the node's own address, so that a firewall can tell the nodes of one host apart. */
+  static Socket connecting(InetSocketAddress self, InetSocketAddress remote) throws IOException {
+    return open(
+        socket -> {
+          socket.setIntOpt(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+          socket.bind(new InetSocketAddress(self.getAddress(), 0));
+          socket.connect(resolved(remote));
+        });
+  }
+
+  static void close(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      // Linux frees the descriptor all the same.
+    }
+  }
+
+  private static InetSocketAddress resolved(InetSocketAddress address) throws UnknownHostException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException("no address is known for " + address.getHostString());
+    }
+    return address;
+  }
+
+  private static Socket open(Setup setup) throws IOException {
+    Socket socket;
+    try {
+      socket = LinuxSocket.newSocketStream();
+    } catch (ChannelException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
+      socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      socket.setIntOpt(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+      socket.setIntOpt(IPPROTO_TCP, TCP_USER_TIMEOUT, SILENCE_MILLIS_MAX);
+      setup.apply(socket);
+      return socket;
+    } catch (IOException e) {
+      close(socket);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.branchgraph.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.unix.Socket;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's sockets to its peers. They live on its lanes' event loops, and close with those. A
+ * thread of its own dials, accepts and shakes hands. A busy lane would let the kernel's queue fill,
+ * so that peers took this node for cut off, and a burst of handshakes would delay its heartbeats.
+ */
+public final class Transport implements AutoCloseable {
+
+  static final long HANDSHAKE_MILLIS_MAX = 10_000;
+  private static final long QUEUED_BYTES_MAX = 256 << 20;
+
+  private final String self;
+  private final InetSocketAddress address;
+  private final Certificates certificates;
+  private final HeapBudget budget;
+  private final long queuedBytesMax;
+  private final IoEventLoop handshakes =
+      new SingleThreadIoEventLoop(
+          null, new DefaultThreadFactory("handshake", true), EpollIoHandler.newFactory());
+  private final Executor lookups =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
+  private final Map<Traffic, PeerNetwork> networks = new EnumMap<>(Traffic.class);
+
+  /**
+   * Listens on the node's peer address, {@code host:port}.
+   *
+   * @param loops on epoll, one for each lane, in the lanes' order
+   */
+  public Transport(String self, Certificates certificates, List<EventLoop> loops, HeapBudget budget)
+      throws IOException {
+    this(self, certificates, loops, budget, Descriptors.FOR_LOBBY);
+  }
+
+  /** For a process that has no other use for a budget. */
+  public Transport(String self, Certificates certificates, List<EventLoop> loops)
+      throws IOException {
+    this(self, certificates, loops, new HeapBudget(Runtime.getRuntime().maxMemory()));
+  }
+
+  Transport(
+      String self,
+      Certificates certificates,
+      List<EventLoop> loops,
+      HeapBudget budget,
+      int handshakesMax)
+      throws IOException {
+    this.self = self;
+    this.certificates = certificates;
+    this.budget = budget;
+    address = resolve(self);
+    for (Traffic traffic : Traffic.values()) {
+      networks.put(traffic, new PeerNetwork(this, traffic, loops));
+    }
+    int dataLanes = Math.max(1, loops.size() - 1);
+    queuedBytesMax = Math.min(QUEUED_BYTES_MAX, budget.heapBytes() / 8 / dataLanes);
+    Socket listener;
+    try {
+      listener = Sockets.listening(address);
+    } catch (IOException e) {
+      close();
+      throw new IOException("cannot listen for peers on " + self + ": " + e.getMessage(), e);
+    }
+    new Acceptor(
+            listener,
+            handshakes,
+            certificates,
+            handshakesMax,
+            hello -> peers(hello.traffic()).links(hello.lane()))
+        .start();
+  }
+
+  /** Stops listening. Call it before the loops end. */
+  @Override
+  public void close() {
+    handshakes.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
+  }
+
+  /** The network for calls between lanes. */
+  public Network network() {
+    return network(Traffic.CALLS);
+  }
+
+  /** A lane's frames to one node arrive in the order sent, while their connection lasts. */
+  public Network network(Traffic traffic) {
+    return peers(traffic);
+  }
+
+  String self() {
+    return self;
+  }
+
+  private PeerNetwork peers(Traffic traffic) {
+    return Invariants.present(networks.get(traffic), "a network for all traffic");
+  }
+
+  Outbox newOutbox() {
+    return new Outbox(budget, queuedBytesMax);
+  }
+
+  void dial(Links links, Connection connection, long pauseMillis) {
+    Dial dial = new Dial(handshakes, links, connection);
+    // A slow name server must not hold up the other dials.
+    Executor later = CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS, lookups);
+    CompletableFuture.supplyAsync(
+            () -> resolve(connection.node()), pauseMillis > 0 ? later : lookups)
+        .whenCompleteAsync((remote, malformed) -> connect(remote, dial), handshakes);
+  }
+
+  private void connect(@Nullable InetSocketAddress remote, Dial dial) {
+    try {
+      if (remote == null) {
+        throw new UnknownHostException();
+      }
+      Socket socket = Sockets.connecting(address, remote);
+      new TlsSocket(socket, certificates.newClientEngine(), remote.toString(), dial)
+          .attach(handshakes);
+    } catch (IOException e) {
+      dial.closed();
+    }
+  }
+
+  private static InetSocketAddress resolve(String node) {
+    HostAndPort parsed = HostAndPort.fromString(node);
+    return new InetSocketAddress(parsed.getHost(), parsed.getPort());
+  }
+}

@@ -1,0 +1,393 @@
+package org.branchgraph.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, unit = SECONDS)
+class TransportTest {
+  private static final int LANES = 3;
+  private static final int HANDSHAKES_MAX = 100;
+
+  @TempDir Path folder;
+  private final List<Peer> peers = new ArrayList<>();
+
+  private static final class Peer implements Network.Listener {
+    final EventLoopGroup group;
+    final List<EventLoop> loops;
+    final HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
+    final Transport transport;
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
+    volatile String lastSender = "";
+    volatile int lastLane;
+
+    Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
+      group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
+      loops = Stream.generate(group::next).limit(lanes).toList();
+      transport =
+          new Transport(address, Certificates.load(certificates), loops, budget, handshakesMax);
+      transport.network().listen(this);
+    }
+
+    void close() {
+      transport.close();
+      group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
+    }
+
+    String address() {
+      return transport.self();
+    }
+
+    void send(String node, byte... frame) {
+      transport.network().send(node, frame);
+    }
+
+    @Override
+    public void received(String node, byte[] frame) {
+      lastSender = node;
+      lastLane = Iterables.indexOf(loops, EventLoop::inEventLoop);
+      frames.add(frame);
+    }
+
+    @Override
+    public void lost(String node) {
+      losses.add(node);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    peers.forEach(Peer::close);
+  }
+
+  @Test
+  void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      byte[] frame = new byte[i == 1500 ? 100 << 20 : random.nextInt(i % 100 == 0 ? 300_000 : 50)];
+      random.nextBytes(frame);
+      sent.add(frame);
+      a.send(b.address(), frame);
+    }
+    for (byte[] frame : sent) {
+      assertThat(Arrays.equals(b.frames.take(), frame)).isTrue();
+    }
+    b.send(b.lastSender, (byte) 7);
+    assertThat(a.frames.take()).containsExactly(7);
+    assertThat(a.losses).isEmpty();
+  }
+
+  @Test
+  void eachLanesFramesKeepTheirOrderThoughTheSocketFills() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    b.transport.network(Traffic.LOG).listen(b);
+    Network log = a.transport.network(Traffic.LOG);
+    log.send(b.address(), new byte[0]);
+    b.frames.take();
+    int senders = 3;
+    // 12 MB for each lane's socket, which is well over what the kernel buffers.
+    int each = 870;
+    for (int round = 0; round < 6; round++) {
+      // The receiver reads nothing meanwhile.
+      CountDownLatch sent = new CountDownLatch(1);
+      b.loops.forEach(loop -> loop.execute(() -> Uninterruptibles.awaitUninterruptibly(sent)));
+      List<Future<?>> bursts = new ArrayList<>();
+      for (int lane = 0; lane < senders; lane++) {
+        int sender = lane;
+        Runnable burst =
+            () -> {
+              for (int i = 0; i < each; i++) {
+                ByteBuffer frame = ByteBuffer.allocate(8 + 32 * i).putInt(sender).putInt(i);
+                log.send(b.address(), frame.array());
+              }
+            };
+        bursts.add(a.loops.get(lane).submit(burst));
+        // In the other rounds the senders meet each other.
+        if (round % 2 == 0) {
+          bursts.getLast().get();
+        }
+      }
+      for (Future<?> burst : bursts) {
+        burst.get();
+      }
+      sent.countDown();
+      int[] next = new int[senders];
+      for (int i = 0; i < senders * each; i++) {
+        ByteBuffer frame = ByteBuffer.wrap(b.frames.take());
+        int expected = next[frame.getInt()]++;
+        assertThat(frame.getInt()).isEqualTo(expected);
+        assertThat(frame.remaining()).isEqualTo(32 * expected);
+      }
+    }
+    assertThat(b.losses).isEmpty();
+  }
+
+  @Test
+  void aFrameArrivesOnItsSendersLaneAndIsAnsweredThereThoughThePeerHasFewer() throws Exception {
+    Peer a = start(issue("one"), freeAddress("127.0.0.1"), 5, HANDSHAKES_MAX);
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    int[] lanesOfB = {0, 1, 2, 1, 2};
+    for (int lane = 0; lane < lanesOfB.length; lane++) {
+      a.loops.get(lane).execute(() -> a.send(b.address(), (byte) 1));
+      b.frames.take();
+      assertThat(b.lastLane).isEqualTo(lanesOfB[lane]);
+      b.transport.network().sendToLane(a.address(), lane, new byte[1]);
+      a.frames.take();
+      assertThat(a.lastLane).isEqualTo(lane);
+    }
+    assertThat(a.losses).isEmpty();
+  }
+
+  @Test
+  void aPeerWhoseLanesAreStuckIsReachedAndOneThatIsDownIsNot() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    CountDownLatch freed = new CountDownLatch(1);
+    b.loops.forEach(loop -> loop.execute(() -> Uninterruptibles.awaitUninterruptibly(freed)));
+    a.send(b.address(), (byte) 1);
+    String loss = a.losses.poll(1, SECONDS);
+    boolean reached = a.transport.network().reaches(b.address());
+    freed.countDown();
+    assertThat(loss).isNull();
+    assertThat(reached).isTrue();
+    b.frames.take();
+
+    b.close();
+    a.losses.take();
+    a.send(b.address(), (byte) 2);
+    a.losses.take();
+    assertThat(a.transport.network().reaches(b.address())).isFalse();
+  }
+
+  @Test
+  void peersThatDialEachOtherSlowlyLoseNothing() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    CountDownLatch freed = new CountDownLatch(1);
+    CountDownLatch dialling = new CountDownLatch(2);
+    for (Peer peer : List.of(a, b)) {
+      peer.loops
+          .getFirst()
+          .execute(
+              () -> {
+                peer.send((peer.equals(a) ? b : a).address(), (byte) 1);
+                dialling.countDown();
+                Uninterruptibles.awaitUninterruptibly(freed);
+              });
+    }
+    dialling.await();
+    assertThat(a.frames.poll(2500, MILLISECONDS)).isNull();
+    freed.countDown();
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(List.of(a.frames.take(), b.frames.take())).hasSize(2);
+      a.send(b.address(), (byte) 2);
+      b.send(a.address(), (byte) 2);
+    }
+    assertThat(a.losses.poll(500, MILLISECONDS)).isNull();
+    assertThat(b.losses).isEmpty();
+  }
+
+  @Test
+  void aRestartedPeerIsReportedLostAndReachedAgain() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = start("one", freeAddress("127.0.0.1"));
+    a.send(b.address(), (byte) 1);
+    b.frames.take();
+    b.close();
+    assertThat(a.losses.take()).isEqualTo(b.address());
+
+    Peer again = start("one", b.address());
+    a.send(b.address(), (byte) 2);
+    assertThat(again.frames.take()).containsExactly(2);
+  }
+
+  @Test
+  void aNodeOfAnotherClusterIsRefused() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer stranger = start("two", freeAddress("127.0.0.1"));
+    stranger.send(a.address(), (byte) 1);
+    assertThat(stranger.losses.take()).isEqualTo(a.address());
+    assertThat(a.frames).isEmpty();
+  }
+
+  @Test
+  void aNodeThatTrustsUsButHasAForeignCertificateIsRefused() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Path foreign = issue("two");
+    Files.write(
+        foreign.resolve(Certificates.AUTHORITY),
+        Files.readAllBytes(folder.resolve("one").resolve(Certificates.AUTHORITY)));
+    Peer stranger = start(foreign, freeAddress("127.0.0.1"));
+    stranger.send(a.address(), (byte) 1);
+    assertThat(stranger.losses.take()).isEqualTo(a.address());
+    assertThat(a.frames).isEmpty();
+  }
+
+  @Test
+  void dialsFromItsOwnAddressAndBoundsWhatWaitsForAMutePeer() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.7"));
+    try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      String address = "127.0.0.1:" + mute.getLocalPort();
+      a.send(address, (byte) 1);
+      try (Socket accepted = mute.accept()) {
+        assertThat(accepted.getInetAddress().getHostAddress()).isEqualTo("127.0.0.7");
+        byte[] large = new byte[1 << 20];
+        for (int i = 0; i < 300; i++) {
+          a.send(address, large);
+        }
+        assertThat(a.losses.poll(5, SECONDS)).isEqualTo(address);
+      }
+    }
+  }
+
+  @Test
+  void silentConnectionsMakeWayForPeersAndNeverCutOneOff() throws Exception {
+    int room = 4;
+    Peer a = start(issue("one"), freeAddress("127.0.0.1"), LANES, room);
+    Peer early = start("one", freeAddress("127.0.0.1"));
+    early.send(a.address(), (byte) 1);
+    assertThat(a.frames.take()).containsExactly(1);
+
+    int port = HostAndPort.fromString(a.address()).getPort();
+    List<SocketChannel> silent = new ArrayList<>();
+    for (int i = 0; i < 5 * room; i++) {
+      silent.add(SocketChannel.open(new InetSocketAddress("127.0.0.1", port)));
+      silent.getLast().configureBlocking(false);
+    }
+    int open;
+    do {
+      Thread.sleep(10);
+      open = 0;
+      for (SocketChannel socket : silent) {
+        open += socket.read(ByteBuffer.allocate(1)) < 0 ? 0 : 1;
+      }
+    } while (open > room);
+    // The handshakes' timeout would have left none.
+    assertThat(open).isEqualTo(room);
+
+    start("one", freeAddress("127.0.0.1")).send(a.address(), (byte) 2);
+    assertThat(a.frames.take()).containsExactly(2);
+    assertThat(early.losses).isEmpty();
+    for (SocketChannel socket : silent) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void oneFrameLargerThanTheQueueDoesNotCrowdOutTheNext() {
+    Outbox outbox = new Outbox(new HeapBudget(1 << 30), 100);
+
+    assertThat(outbox.offer(new byte[1000])).isTrue();
+    assertThat(outbox.offer(new byte[200])).isTrue();
+    assertThat(outbox.offer(new byte[1])).isFalse();
+  }
+
+  @Test
+  void whatWaitsForManySlowPeersStaysWithinTheBudgetAndIsGivenBack() {
+    HeapBudget budget = new HeapBudget(64 << 20);
+    List<Outbox> outboxes = Stream.generate(() -> new Outbox(budget, 8 << 20)).limit(20).toList();
+    byte[] frame = new byte[100_000];
+    long queued = 0;
+    for (int round = 0; round < 200; round++) {
+      for (Outbox outbox : outboxes) {
+        queued += outbox.offer(frame) ? frame.length : 0;
+      }
+    }
+    assertThat(queued).isBetween(44L << 20, 48L << 20);
+
+    outboxes.getFirst().fill(ByteBuffer.allocate(8 << 20));
+    outboxes.stream().skip(1).forEach(Outbox::close);
+    assertThat(budget.heldBytes()).isZero();
+  }
+
+  @Test
+  void anUnknownWireVersionIsRefused() {
+    ByteBuffer hello = ByteBuffer.allocate(100);
+    new Hello(Traffic.LOG, 0, "a:1").write(hello);
+    hello.array()[Integer.BYTES + 1]++;
+    assertThatThrownBy(() -> Hello.read(hello.flip()))
+        .isInstanceOf(ProtocolException.class)
+        .hasMessageContaining("wire version " + (Hello.WIRE_VERSION + 1));
+  }
+
+  @Test
+  void onlyTheOwnerMayReadKeys() throws IOException {
+    Path node = issue("one");
+    Path authorityKey = folder.resolve("one").resolve(Certificates.AUTHORITY_KEY);
+    for (Path key : List.of(node.resolve(Certificates.NODE_KEY), authorityKey)) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  private Path issue(String cluster) throws IOException {
+    Path authority = folder.resolve(cluster);
+    if (!Files.exists(authority)) {
+      Certificates.createAuthority(authority);
+    }
+    Path node = Files.createTempDirectory(folder, "node");
+    Certificates.issue(authority, node);
+    return node;
+  }
+
+  private Peer start(String cluster, String address) throws IOException {
+    return start(issue(cluster), address);
+  }
+
+  private Peer start(Path certificates, String address) throws IOException {
+    return start(certificates, address, LANES, HANDSHAKES_MAX);
+  }
+
+  private Peer start(Path certificates, String address, int lanes, int handshakesMax)
+      throws IOException {
+    peers.add(new Peer(address, certificates, lanes, handshakesMax));
+    return peers.getLast();
+  }
+
+  private static String freeAddress(String host) throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+      return HostAndPort.fromParts(host, socket.getLocalPort()).toString();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.branchgraph.bench;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's random choices, weighted and skewed as a workload says. */
+final class Draws {
+  private final Workload workload;
+  private final Scenarios scenarios;
+  private final SplittableRandom random;
+  private final Skew entities;
+  private final Skew forks;
+
+  Draws(Workload workload, Scenarios scenarios, SplittableRandom random) {
+    this.workload = workload;
+    this.scenarios = scenarios;
+    this.random = random;
+    this.entities =
+        new Skew(workload.graph().live(), workload.entityZipf(), workload.seed(), random);
+    Workload.Branches branches = workload.branches();
+    this.forks = new Skew(Math.max(1, branches.count()), branches.zipf(), workload.seed(), random);
+  }
+
+  SplittableRandom random() {
+    return random;
+  }
+
+  boolean chance(double share) {
+    return random.nextDouble() < share;
+  }
+
+  /** An index into the weights. */
+  int weighted(double[] weights) {
+    double sum = 0;
+    for (double weight : weights) {
+      sum += weight;
+    }
+    double point = random.nextDouble(sum);
+    int index = 0;
+    while (index < weights.length - 1 && (point -= weights[index]) >= 0) {
+      index++;
+    }
+    return index;
+  }
+
+  Scenario scenario() {
+    return chance(workload.branches().mainShare())
+        ? scenarios.main()
+        : scenarios.all().get(1 + forks.next());
+  }
+
+  /** As {@link #scenario}, for a draw that all generators make; null if it is another's to run. */
+  @Nullable Scenario scenarioOf(Team team, int clients) {
+    if (chance(workload.branches().mainShare())) {
+      return chance(1.0 / team.size()) ? scenarios.main() : null;
+    }
+    int fork = forks.next();
+    return team.owns(fork % clients) ? scenarios.all().get(1 + fork) : null;
+  }
+
+  int entity() {
+    return entities.next();
+  }
+
+  int anyEntity() {
+    return random.nextInt(workload.graph().live());
+  }
+
+  int hub() {
+    return random.nextInt(workload.graph().hubs());
+  }
+
+  int[] distinctEntities(int count) {
+    Set<Integer> drawn = new LinkedHashSet<>();
+    // Under heavy skew the rarer ranks might never come up.
+    for (int tries = 0; drawn.size() < count; tries++) {
+      drawn.add(tries < 100 * count ? entity() : anyEntity());
+    }
+    return drawn.stream().mapToInt(Integer::intValue).toArray();
+  }
+}

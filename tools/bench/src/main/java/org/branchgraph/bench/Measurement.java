@@ -1,0 +1,239 @@
+package org.branchgraph.bench;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.branchgraph.bench.Tally.Sum;
+import org.branchgraph.client.Database;
+
+/** Finds the load to offer, if the workload leaves that open, and measures at it. */
+final class Measurement {
+  private static final int WARMUP_CLIENTS = 1024;
+  private static final double TRIAL_SECONDS_MAX = 3;
+  private static final String REMOTE_READS = "branchgraph_remote_reads_total";
+  private static final long SCRAPE_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int QUIET_FORKS = 20;
+
+  private final Workload workload;
+  private final Database database;
+  private final Database observer;
+  private final Team team;
+  private final Servers servers;
+  private final NodeMetrics metrics;
+  private final Findings findings;
+  private final Result result;
+  private final Consumer<String> progress;
+  private final SplittableRandom seeds;
+
+  Measurement(
+      Workload workload,
+      Database database,
+      Database observer,
+      Team team,
+      Servers servers,
+      NodeMetrics metrics,
+      Findings findings,
+      Result result,
+      Consumer<String> progress) {
+    this.workload = workload;
+    this.database = database;
+    this.observer = observer;
+    this.team = team;
+    this.servers = servers;
+    this.metrics = metrics;
+    this.findings = findings;
+    this.result = result;
+    this.progress = progress;
+    this.seeds = new SplittableRandom(workload.seed() * 1_000_003 + team.salt());
+  }
+
+  /** The period that counts, and the branches that it ran on. */
+  record Outcome(Tally tally, Scenarios scenarios) {}
+
+  /**
+   * The mix adds links to its hot entities, so reads grow dearer as it runs. Each attempt therefore
+   * gets new forks, and how long the search took has no bearing on the result.
+   */
+  Outcome run(Supplier<Scenarios> forks) {
+    Integer clients = workload.clients();
+    Double commitsPerSecond = workload.commitsPerSecond();
+    if (clients != null) {
+      return measure(forks.get(), new Traffic.Closed(clients));
+    }
+    double commitShare = workload.mix().commitShare();
+    if (commitsPerSecond != null) {
+      return measure(forks.get(), new Traffic.Open(commitsPerSecond / commitShare, false));
+    }
+    double estimate = estimate(forks.get());
+    List<String> stepDowns = new ArrayList<>();
+    // A kill is expected to break the limits, so it is no reason to step down.
+    Outcome outcome =
+        workload.killNodeAtSecond() == null
+            ? approach(estimate, forks, stepDowns)
+            : attempt(forks.get(), estimate, false);
+    result.put("step_downs", stepDowns);
+    return outcome;
+  }
+
+  private Outcome approach(double estimate, Supplier<Scenarios> forks, List<String> stepDowns) {
+    var approach = new Approach(estimate);
+    while (true) {
+      double rate = approach.rate();
+      Outcome outcome = attempt(forks.get(), rate, !approach.isLast());
+      Tally tally = outcome.tally;
+      if (approach.isLast() || (tally.misses().isEmpty() && !approach.risesAfterHolding())) {
+        return outcome;
+      }
+      progress.accept(verdict(rate, tally));
+      if (!tally.misses().isEmpty()) {
+        stepDowns.add(verdict(rate, tally));
+        // By the counts, on which all processes agree, and not by a clock.
+        approach.missed(tally.perSecond(Sum.ANSWERED) / rate);
+      }
+      discard(outcome.scenarios);
+    }
+  }
+
+  private Outcome attempt(Scenarios scenarios, double rate, boolean stopsWhenLost) {
+    result.put("offered_commits_per_second", rate * workload.mix().commitShare());
+    return measure(scenarios, new Traffic.Open(rate, stopsWhenLost));
+  }
+
+  private double estimate(Scenarios scenarios) {
+    var audit = new Audit(observer, scenarios, findings);
+    var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
+    double seconds = Math.min(TRIAL_SECONDS_MAX, workload.seconds());
+    progress.accept("Warming up, then searching for the highest rate within the limits");
+    var crowd = new Traffic.Closed(WARMUP_CLIENTS * team.size());
+    double guess =
+        traffic
+            .run(crowd, workload.warmupSeconds(), seconds, counted -> {})
+            .perSecond(Sum.ANSWERED);
+    progress.accept("  " + describe(guess) + " with " + crowd.clients() + " clients");
+    double rate = RateSearch.estimate(guess, offered -> sustains(traffic, offered, seconds));
+    check(scenarios, audit);
+    discard(scenarios);
+    return rate;
+  }
+
+  private boolean sustains(Traffic traffic, double rate, double seconds) {
+    Tally tally = traffic.run(new Traffic.Open(rate, true), seconds / 4, seconds, counted -> {});
+    progress.accept("  " + verdict(rate, tally));
+    return tally.misses().isEmpty();
+  }
+
+  private String verdict(double rate, Tally tally) {
+    List<String> misses = tally.misses();
+    return describe(rate)
+        + ": "
+        + (misses.isEmpty() ? "within the limits" : String.join(", ", misses));
+  }
+
+  private Outcome measure(Scenarios scenarios, Traffic.Load load) {
+    var audit = new Audit(observer, scenarios, findings);
+    var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
+    var spending = new Spending(servers);
+    progress.accept(
+        "Warming up at "
+            + switch (load) {
+              case Traffic.Open open -> describe(open.operationsPerSecond());
+              case Traffic.Closed closed -> closed.clients() + " clients";
+            });
+    Tally tally =
+        traffic.run(
+            load,
+            workload.warmupSeconds(),
+            workload.seconds(),
+            counted -> watch(traffic, counted, spending));
+    progress.accept("Measured " + verdict(tally.perSecond(Sum.ANSWERED), tally));
+    if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
+      findings.attempt("forks", () -> timeQuietForks(scenarios, tally));
+    }
+    result.putTraffic(tally, workload.strong().oneRequest());
+    result.putSpending(spending, tally.get(Sum.COMMITS));
+    result.put("fork_all_seconds", scenarios.forkSeconds());
+    check(scenarios, audit);
+    return new Outcome(tally, scenarios);
+  }
+
+  /** Accounts for processor time over exactly the counted period, and kills a node if asked. */
+  private void watch(Traffic traffic, Tally tally, Spending spending) {
+    Runnable sample = team.isFirst() ? spending::sample : () -> {};
+    // Just outside the period, since a scrape is no part of the work.
+    Tasks.sleepUntil(tally.from() - SCRAPE_LEAD_NANOS);
+    long scrapedAt = System.nanoTime();
+    Map<String, Double> readsBefore = remoteReads();
+    Tasks.sleepUntil(tally.from());
+    long clientCpu = ownCpuNanos();
+    sample.run();
+    progress.accept("Measuring for %.0f s from %s".formatted(tally.seconds(), Instant.now()));
+    Double killAt = workload.killNodeAtSecond();
+    if (killAt != null) {
+      sampleUntil(tally.from() + (long) (killAt * 1e9), traffic, sample);
+      String node = spending.killBusiest();
+      result.put("killed_node", node);
+      progress.accept("Killed " + node);
+    }
+    sampleUntil(tally.to(), traffic, sample);
+    tally.add(Sum.CLIENT_CPU_NANOS, ownCpuNanos() - clientCpu);
+    double share = tally.seconds() / Tasks.secondsSince(scrapedAt);
+    remoteReads()
+        .forEach(
+            (node, reads) ->
+                tally.add(
+                    Sum.REMOTE_READS,
+                    (long) (share * Math.max(0, reads - readsBefore.getOrDefault(node, reads)))));
+  }
+
+  private Map<String, Double> remoteReads() {
+    return team.isFirst() ? metrics.read(REMOTE_READS) : Map.of();
+  }
+
+  private void sampleUntil(long end, Traffic traffic, Runnable sample) {
+    do {
+      traffic.awaitStop(Math.min(end, System.nanoTime() + servers.samplePeriod().toNanos()));
+      sample.run();
+    } while (System.nanoTime() < end && !traffic.isStopped());
+  }
+
+  /** Without churn no fork happens during the mix, so some are timed after it. */
+  private void timeQuietForks(Scenarios scenarios, Tally tally) {
+    for (int i = 0; i < QUIET_FORKS; i++) {
+      String name = scenarios.prefix() + "quiet-" + i;
+      long start = System.nanoTime();
+      scenarios.main().branch().fork(name);
+      tally.time(Tally.Kind.FORK, System.nanoTime() - start);
+      Patience.delete(database, name);
+    }
+  }
+
+  private void check(Scenarios scenarios, Audit audit) {
+    progress.accept("Checking the answers");
+    result.add("edits_read_back", team.sum("edits", findings.count("the samples", audit::finish)));
+    long amounts = findings.count("the amounts", () -> Amounts.check(scenarios, team, findings));
+    result.add("amounts_checked", team.sum("amounts", amounts));
+  }
+
+  private void discard(Scenarios scenarios) {
+    if (team.isFirst()) {
+      scenarios.deleteForks(database);
+    }
+  }
+
+  private String describe(double operationsPerSecond) {
+    double share = workload.mix().commitShare();
+    return share == 0
+        ? String.format(Locale.ROOT, "%,.0f reads/s", operationsPerSecond)
+        : String.format(Locale.ROOT, "%,.0f commits/s", operationsPerSecond * share);
+  }
+
+  private static long ownCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+}

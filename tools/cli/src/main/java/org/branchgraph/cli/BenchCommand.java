@@ -1,0 +1,183 @@
+package org.branchgraph.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.branchgraph.bench.Bench;
+import org.branchgraph.bench.Result;
+import org.branchgraph.bench.Scratch;
+import org.branchgraph.bench.Tools;
+import org.branchgraph.bench.Venue;
+import org.branchgraph.bench.Workload;
+import org.branchgraph.bench.WorkloadFile;
+import org.branchgraph.client.Config;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = "Run a workload file, check the answers, and report throughput and latency.")
+final class BenchCommand implements Callable<Integer> {
+  @Mixin private Output output;
+
+  @Parameters(paramLabel = "FILE", description = "The workload, such as workloads/night.json.")
+  private Path file;
+
+  @Option(
+      names = "--set",
+      paramLabel = "FIELD=VALUE",
+      description = "Override a field, such as graph.entities=1000000.")
+  private Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Option(names = "--nodes", description = "The size of the fresh local cluster. Default: 3.")
+  private @Nullable Integer nodes;
+
+  @Option(names = "--port", description = "Its first port. Default: a free one.")
+  private int port;
+
+  @Option(names = "--server-cores", paramLabel = "LIST", description = "Pin its nodes, as in 0-11.")
+  private @Nullable String serverCores;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For its nodes' JVMs; repeats.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  @Option(names = "--client-cores", paramLabel = "LIST", description = "Pin this generator.")
+  private @Nullable String clientCores;
+
+  @Option(
+      names = "--streams",
+      description =
+          "Connections to each node. Default: one for two of the generator's cores, up to 4.")
+  private int streams;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Use this running cluster instead.")
+  private @Nullable Path config;
+
+  @Option(
+      names = "--partner",
+      paramLabel = "FILE",
+      description = "The cluster to sync to. Default: a fresh local one.")
+  private @Nullable Path partner;
+
+  @Option(
+      names = "--loaded",
+      description = "The running cluster holds this workload's basin already.")
+  private boolean loaded;
+
+  @Option(
+      names = "--parts",
+      description = "How many generator processes share the run. Default: 1.")
+  private int parts = 1;
+
+  @Option(names = "--part", description = "Which of them this is, from 0. Part 0 reports.")
+  private int part;
+
+  @Option(names = "--run", paramLabel = "NAME", description = "A new name, the same for all parts.")
+  private @Nullable String run;
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = WorkloadFile.read(file, overrides);
+    refuseContradictions(workload);
+    Result result;
+    try (var scratch = new Scratch(port)) {
+      Venue venue = prepare(workload, scratch);
+      result =
+          Trouble.keepingLogs(
+              scratch,
+              output,
+              () -> Bench.run(workload, venue, output::progress),
+              r -> r.problems().isEmpty());
+    }
+    Map<String, Object> figures =
+        part == 0 ? result.figures() : Map.of("checks_passed", result.problems().isEmpty());
+    output.result(figures, asText(figures, ""));
+    return result.problems().isEmpty() ? 0 : 1;
+  }
+
+  private void refuseContradictions(Workload workload) {
+    if (config == null && (loaded || parts != 1)) {
+      throw new Failure("--loaded and --parts are for a running cluster; pass --config");
+    }
+    if (config != null && (nodes != null || serverCores != null || !jvmOptions.isEmpty())) {
+      throw new Failure(
+          "--nodes, --server-cores and --jvm-option are for a fresh cluster; leave out --config");
+    }
+    if (config != null && workload.killNodeAtSecond() != null) {
+      throw new Failure("kill_node_at_second needs a fresh cluster; leave out --config");
+    }
+    if (workload.killNodeAtSecond() != null && nodes != null && nodes < 3) {
+      throw new Failure("kill_node_at_second needs at least 3 nodes");
+    }
+    if (part < 0 || part >= parts || (parts > 1 && run == null)) {
+      throw new Failure("give each process --run NAME, --parts N and a --part from 0 to N-1");
+    }
+  }
+
+  private Venue prepare(Workload workload, Scratch scratch) {
+    ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores);
+    List<ClusterSpec> specs = new ArrayList<>();
+    if (config == null) {
+      ClusterSpec tested =
+          spec.withNodes(Objects.requireNonNullElse(nodes, 3))
+              .withJvmOptions(jvmOptions)
+              .withNodeOptions(workload.nodeOptions());
+      specs.add(workload.gc() ? tested.withRetention(Venue.RETENTION) : tested);
+    }
+    boolean ownPartner = workload.sync() && partner == null && part == 0;
+    if (ownPartner) {
+      specs.add(spec);
+    }
+    if (!specs.isEmpty()) {
+      output.progress("Starting " + specs.stream().mapToInt(ClusterSpec::nodes).sum() + " nodes");
+    }
+    List<LocalCluster> started = scratch.start(specs);
+    // Only now, or the nodes would inherit it.
+    if (clientCores != null) {
+      Tools.pinThisProcess(clientCores);
+    }
+    Config tested = Config.load(config != null ? config : started.getFirst().clientConfig());
+    Path mirror = ownPartner ? started.getLast().clientConfig() : partner;
+    return new Venue(
+        tested.withStreams(
+            streams > 0
+                ? streams
+                : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
+        config == null ? started.getFirst() : null,
+        mirror == null ? null : Config.load(mirror),
+        run != null ? run : "bench" + Integer.toHexString(ThreadLocalRandom.current().nextInt()),
+        part,
+        parts,
+        loaded);
+  }
+
+  private static String asText(Map<?, ?> figures, String indent) {
+    var text = new StringBuilder();
+    figures.forEach(
+        (name, value) -> {
+          if (value instanceof Map<?, ?> group && indent.isEmpty()) {
+            text.append(name).append('\n').append(asText(group, "  "));
+          } else if (!name.equals("timeline")) {
+            text.append("%-28s %s%n".formatted(indent + name, value));
+          }
+        });
+    return text.toString();
+  }
+}

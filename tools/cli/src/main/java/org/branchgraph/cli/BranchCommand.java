@@ -1,0 +1,284 @@
+package org.branchgraph.cli;
+
+import com.google.common.base.Joiner;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Glob;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.BranchgraphException;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.NotFoundException;
+import org.branchgraph.client.UnavailableException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code branch} commands. */
+@Command(
+    name = "branch",
+    description = "List, fork, delete and protect branches.",
+    subcommands = {
+      BranchCommand.ListAll.class,
+      BranchCommand.Usage.class,
+      BranchCommand.Fork.class,
+      BranchCommand.Delete.class,
+      BranchCommand.Undelete.class,
+      BranchCommand.Purge.class,
+      BranchCommand.TimeToLive.class,
+      BranchCommand.Protect.class
+    })
+final class BranchCommand {
+  record Row(
+      String name,
+      @Nullable String parent,
+      @Nullable String owner,
+      long forkedAt,
+      boolean mirror,
+      List<String> writers,
+      @Nullable String expires) {
+
+    static Row of(Branch branch) {
+      BranchInfo info = branch.info();
+      long expires = info.getExpiresUnixMillis();
+      return new Row(
+          branch.name(),
+          branch.parent().orElse(null),
+          branch.owner().orElse(null),
+          branch.forkedAt(),
+          info.getMirror(),
+          info.getWritersList(),
+          expires == 0 ? null : Instant.ofEpochSecond(expires / 1000).toString());
+    }
+
+    String notes() {
+      List<String> notes = new ArrayList<>();
+      if (mirror) {
+        notes.add("mirror");
+      }
+      if (!writers.isEmpty()) {
+        notes.add("written only by " + String.join(", ", writers));
+      }
+      if (expires != null) {
+        notes.add("expires " + expires);
+      }
+      return String.join("; ", notes);
+    }
+  }
+
+  @Command(name = "list", description = "List the branches, by name.")
+  static final class ListAll extends ClientCommand {
+    @Override
+    void run(Database db) {
+      List<Row> rows = db.branches().stream().map(Row::of).toList();
+      var table = new TextTable("NAME", "PARENT", "OWNER", "FORKED AT", "NOTES");
+      for (Row row : rows) {
+        Object forkedAt = row.forkedAt() == 0 ? "-" : row.forkedAt();
+        table.row(
+            row.name(),
+            Objects.requireNonNullElse(row.parent(), "-"),
+            Objects.requireNonNullElse(row.owner(), "-"),
+            forkedAt,
+            row.notes());
+      }
+      output.result(Map.of("branches", rows), table.toString());
+    }
+  }
+
+  @Command(name = "usage", description = "Show each branch's own size, commits and last write.")
+  static final class Usage extends ClientCommand {
+    @Parameters(
+        paramLabel = "NAME",
+        arity = "0..1",
+        description = "A branch or a glob. Default: all.")
+    private String name = "*";
+
+    @Override
+    void run(Database db) {
+      Glob glob = new Glob(name);
+      List<BranchUsages.Row> rows =
+          BranchUsages.fetch(db).stream()
+              .filter(row -> row.name().equals(name) || glob.matches(row.name()))
+              .toList();
+      if (rows.isEmpty()) {
+        throw new Failure("no branch matches '" + name + "'; see `branch list`");
+      }
+      output.result(Map.of("branches", rows), BranchUsages.table("NAME", rows));
+    }
+  }
+
+  @Command(name = "fork", description = "Fork a branch. Several forks are all made at one stamp.")
+  static final class Fork extends ClientCommand {
+    record Forked(List<String> names, String parent, long forkedAt) {}
+
+    @Parameters(paramLabel = "NAME", arity = "1..*", description = "The new branches.")
+    private List<String> names;
+
+    @Option(names = "--from", paramLabel = "B", description = "The parent. Default: main.")
+    private String from = "main";
+
+    @Mixin private AtOption at;
+
+    @Option(
+        names = "--ttl",
+        paramLabel = "TIME",
+        description = "Delete them after this long, such as 36h.")
+    private Duration ttl = Duration.ZERO;
+
+    @Override
+    void run(Database db) {
+      Branch parent = db.branch(from);
+      long stamp = parent.forkMany(names, at.givenOn(parent), ttl).getFirst().forkedAt();
+      String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
+      output.result(
+          new Forked(names, from, stamp), "Forked %s from %s at %d.".formatted(what, from, stamp));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete branches. Their forks are unharmed.")
+  static final class Delete extends ClientCommand {
+    private static final int AT_ONCE = 16;
+    private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
+    @Parameters(paramLabel = "NAME", description = "The branch, or a glob such as 'run-*'.")
+    private String name;
+
+    @Override
+    void run(Database db) {
+      List<Branch> matches = WILDCARD.matcher(name).find() ? matches(db.branches()) : List.of();
+      if (matches.isEmpty()) {
+        db.deleteBranch(name);
+      } else {
+        deleteAll(db, matches);
+      }
+      List<String> names =
+          matches.isEmpty() ? List.of(name) : matches.stream().map(Branch::name).toList();
+      output.result(
+          Map.of("deleted", name, "names", names),
+          "Deleted %s. Within retention, `branch undelete` brings a branch back."
+              .formatted(names.size() == 1 ? names.getFirst() : names.size() + " branches"));
+    }
+
+    /** A branch of exactly that name hides the glob. Only a glob with a slash matches mirrors. */
+    private List<Branch> matches(List<Branch> all) {
+      if (all.stream().anyMatch(branch -> branch.name().equals(name))) {
+        return List.of();
+      }
+      Glob glob = new Glob(name);
+      return all.stream()
+          .filter(branch -> glob.matches(branch.name()) && !branch.name().equals("main"))
+          .filter(branch -> !branch.info().getMirror() || name.contains("/"))
+          .toList();
+    }
+
+    private static void deleteAll(Database db, List<Branch> branches) {
+      Map<String, String> errors = new ConcurrentSkipListMap<>();
+      var outage = new AtomicBoolean();
+      try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+        for (Branch branch : branches) {
+          threads.execute(
+              () -> {
+                if (outage.get()) {
+                  errors.put(branch.name(), "not tried, as the cluster is unavailable");
+                  return;
+                }
+                try {
+                  db.deleteBranch(branch.ref());
+                } catch (NotFoundException deletedMeanwhile) {
+                  // It is gone, as was asked.
+                } catch (BranchgraphException e) {
+                  outage.compareAndSet(false, e instanceof UnavailableException);
+                  errors.put(branch.name(), e.getMessage());
+                }
+              });
+        }
+      }
+      if (!errors.isEmpty()) {
+        throw new Failure(
+            "deleted %d of %d branches. The others:%n%s"
+                .formatted(
+                    branches.size() - errors.size(),
+                    branches.size(),
+                    Joiner.on('\n').withKeyValueSeparator(": ").join(errors)));
+      }
+    }
+  }
+
+  @Command(name = "undelete", description = "Bring back a branch deleted within retention.")
+  static final class Undelete extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @Override
+    void run(Database db) {
+      output.result(Row.of(db.undeleteBranch(name)), name + " is back.");
+    }
+  }
+
+  @Command(name = "purge", description = "Erase a deleted branch for good, to free its space now.")
+  static final class Purge extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The branch, which must have been deleted.")
+    private String name;
+
+    @Override
+    void run(Database db) {
+      db.purgeBranch(name);
+      output.result(
+          Map.of("purged", name),
+          name + " is gone for good. Its space is freed as soon as no fork or merge needs it.");
+    }
+  }
+
+  @Command(name = "ttl", description = "Have a branch deleted after some time.")
+  static final class TimeToLive extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @Parameters(index = "1", paramLabel = "TIME", description = "From now, such as 36h; or never.")
+    private String time;
+
+    @Override
+    void run(Database db) {
+      db.branch(name).setTimeToLive(time.equals("never") ? Duration.ZERO : Durations.parse(time));
+      Row row = Row.of(db.branch(name));
+      output.result(
+          row, name + " expires " + Objects.requireNonNullElse(row.expires(), "never") + ".");
+    }
+  }
+
+  @Command(name = "protect", description = "Let only some users write a branch.")
+  static final class Protect extends ClientCommand {
+    static final class Writers {
+      @Option(names = "--writers", split = ",", paramLabel = "USER", description = "Who may write.")
+      private List<String> users = new ArrayList<>();
+
+      @Option(names = "--lift", description = "Let every writer write it again.")
+      private boolean lift;
+    }
+
+    @Parameters(paramLabel = "NAME", description = "The branch.")
+    private String name;
+
+    @ArgGroup(multiplicity = "1")
+    private Writers writers;
+
+    @Override
+    void run(Database db) {
+      db.branch(name).protect(writers.users);
+      String who = writers.lift ? "any writer" : "only " + String.join(", ", writers.users);
+      output.result(Row.of(db.branch(name)), "From now on, %s may write %s.".formatted(who, name));
+    }
+  }
+}

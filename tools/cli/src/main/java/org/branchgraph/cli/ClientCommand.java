@@ -1,0 +1,35 @@
+package org.branchgraph.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.branchgraph.client.Database;
+import picocli.CommandLine.Mixin;
+
+/** A command that works on a running cluster, and succeeds unless it throws. */
+abstract class ClientCommand implements Callable<Integer> {
+  @Mixin Output output;
+  @Mixin private ClientOptions client;
+
+  abstract void run(Database db) throws IOException;
+
+  /** Refuses options that make no sense, before the cluster is looked for. */
+  void checkOptions() {}
+
+  Database connect(ClientOptions client) throws IOException {
+    return client.connect();
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    checkOptions();
+    try (Database db = connect(client)) {
+      run(db);
+    }
+    return exitCode();
+  }
+
+  /** For a command whose result can be bad news. */
+  int exitCode() {
+    return 0;
+  }
+}

@@ -1,0 +1,84 @@
+package org.branchgraph.cli;
+
+import com.google.common.base.Strings;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.Revision;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "history", description = "List the stored changes to an entity, newest first.")
+final class HistoryCommand extends ClientCommand {
+  private record Entry(
+      long stamp,
+      String time,
+      String branch,
+      @Nullable String author,
+      boolean folded,
+      EntityChanges.@Nullable State before,
+      EntityChanges.@Nullable State after) {}
+
+  @Parameters(paramLabel = "ID")
+  private String id;
+
+  @Option(names = "--limit", paramLabel = "N", description = "The most changes. Default: 100.")
+  private int limit = 100;
+
+  @Mixin private BranchOption branch;
+
+  @Override
+  void checkOptions() {
+    if (limit < 1) {
+      throw new Failure("--limit is " + limit + "; give 1 or more");
+    }
+  }
+
+  @Override
+  void run(Database db) {
+    Branch source = branch.in(db);
+    List<Revision> revisions = source.history(id).limit(limit).toList();
+    if (revisions.isEmpty()) {
+      throw GetCommand.noSuchEntity(id, source);
+    }
+    output.result(
+        Map.of("revisions", revisions.stream().map(HistoryCommand::entry).toList()),
+        revisions.stream().map(HistoryCommand::line).collect(Collectors.joining("\n")));
+  }
+
+  private static Entry entry(Revision revision) {
+    EntityChange change = revision.getChange();
+    return new Entry(
+        revision.getStamp(),
+        time(revision),
+        revision.getBranch(),
+        Strings.emptyToNull(revision.getAuthor()),
+        revision.getFolded(),
+        EntityChanges.before(change),
+        EntityChanges.after(change));
+  }
+
+  private static String line(Revision revision) {
+    EntityChange change = revision.getChange();
+    String what = change.hasAfter() ? EntityChanges.describe(change) : "deleted";
+    return "%s  %s  %s  %s%s%s"
+        .formatted(
+            revision.getStamp(),
+            time(revision),
+            revision.getBranch(),
+            what,
+            revision.getAuthor().isEmpty() ? "" : "  (by " + revision.getAuthor() + ")",
+            revision.getFolded() ? "  (past retention: may fold earlier commits)" : "");
+  }
+
+  private static String time(Revision revision) {
+    return Instant.ofEpochMilli(revision.getUnixMillis()).toString();
+  }
+}

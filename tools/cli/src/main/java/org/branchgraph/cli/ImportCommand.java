@@ -1,0 +1,296 @@
+package org.branchgraph.cli;
+
+import com.google.common.primitives.Booleans;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.client.Database;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.files.ImportOptions;
+import org.branchgraph.files.ImportOptions.DecimalMark;
+import org.branchgraph.files.ImportOptions.Existing;
+import org.branchgraph.files.Importer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "import",
+    sortOptions = false,
+    description = {
+      "Load entities and links from CSV, TSV, JSON Lines or Parquet.",
+      "Columns are id,type and source,type,target[,key], or Neo4j's or Neptune's; the others become"
+          + " props. Nothing is written if a row is bad. After a crash, run it again to resume."
+    })
+final class ImportCommand extends BulkCommand {
+  private final ImportOptions options = new ImportOptions();
+
+  @Mixin private BranchOption branch;
+
+  @Option(
+      names = "--entities",
+      paramLabel = "FILE",
+      description = "Entities: a file, or a folder of parts. Repeats.")
+  void entities(List<Path> files) {
+    options.entities = files;
+  }
+
+  @Option(names = "--links", paramLabel = "FILE", description = "Links, likewise. Repeats.")
+  void links(List<Path> files) {
+    options.links = files;
+  }
+
+  @Option(names = "--id-column", paramLabel = "NAME", description = "Default: id.")
+  void idColumn(String name) {
+    options.idColumn = name;
+  }
+
+  @Option(names = "--source-column", paramLabel = "NAME", description = "Default: source.")
+  void sourceColumn(String name) {
+    options.sourceColumn = name;
+  }
+
+  @Option(names = "--target-column", paramLabel = "NAME", description = "Default: target.")
+  void targetColumn(String name) {
+    options.targetColumn = name;
+  }
+
+  @Option(names = "--type-column", paramLabel = "NAME", description = "Default: type.")
+  void typeColumn(String name) {
+    options.typeColumn = name;
+  }
+
+  @Option(
+      names = "--link-type-column",
+      paramLabel = "NAME",
+      description = "Default: type, unless that describes the entities.")
+  void linkTypeColumn(String name) {
+    options.linkTypeColumn = name;
+  }
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Names for the columns of a file without a header.")
+  void columns(List<String> names) {
+    options.columns = names;
+  }
+
+  @Option(
+      names = "--rename",
+      paramLabel = "OLD=NEW",
+      description = "Give a column another name. Repeats.")
+  void renames(Map<String, String> names) {
+    options.renames = names;
+  }
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      description = "Leave a column out. Repeats.")
+  void ignoredColumns(List<String> names) {
+    options.ignoredColumns = names;
+  }
+
+  @Option(
+      names = "--link-column",
+      paramLabel = "NAME",
+      description =
+          "In a table of both entities and links, a column that describes the link and not the entity. Repeats.")
+  void linkColumns(List<String> names) {
+    options.linkColumns = names;
+  }
+
+  @Option(
+      names = "--replace",
+      description =
+          "The files correct an earlier import: remove their sources' imported links that they do not list, and the props whose cells are empty.")
+  private boolean replace;
+
+  @Option(
+      names = "--replace-all",
+      description =
+          "The same, and the files are all there is of their types: also delete the entities and imported links of those types that they do not list.")
+  private boolean replaceAll;
+
+  @Option(names = "--add", description = "The files add to an earlier import: keep its links.")
+  private boolean add;
+
+  @Option(
+      names = "--update",
+      description =
+          "The files correct the props of the links that they list, and leave all others.")
+  private boolean update;
+
+  @Option(names = "--no-header", description = "The columns have no names, and are 1, 2, ...")
+  void noHeader(boolean absent) {
+    options.header = !absent;
+  }
+
+  @Option(
+      names = "--prop-case",
+      paramLabel = "auto|keep|lower",
+      description =
+          "How a header names props. Default: as it is spelled, but in lower case if all of it is capitalized, unlike the id or source column that was asked for.")
+  void propCase(ImportOptions.PropCase propCase) {
+    options.propCase = propCase;
+  }
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "For entities that name none.")
+  void type(String type) {
+    options.type = type;
+  }
+
+  @Option(
+      names = "--link-type",
+      paramLabel = "TYPE",
+      description = "For links that name none. Default: link.")
+  void linkType(String type) {
+    options.linkType = type;
+  }
+
+  @Option(
+      names = "--null",
+      paramLabel = "VALUE",
+      description = "Means nothing: a link to it is no link. Repeats.")
+  void nulls(List<String> values) {
+    options.nulls = values;
+  }
+
+  @Option(
+      names = "--missing",
+      paramLabel = "refuse|skip|create",
+      description = "For links to unknown entities. Default: refuse.")
+  void missing(ImportOptions.Missing missing) {
+    options.missing = missing;
+  }
+
+  @Option(
+      names = "--no-attach",
+      description = "Add no links from root. What it does not reach is collected.")
+  void noAttach(boolean unattached) {
+    options.attach = !unattached;
+  }
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHAR",
+      description = "One character, 'tab' or 'space'. Default: whichever fits.")
+  void delimiter(String text) {
+    String delimiter =
+        text.equals("tab") || text.equals("\\t") ? "\t" : text.equals("space") ? " " : text;
+    if (!delimiter.matches("[^\"\r\n]") || delimiter.length() > 1) {
+      throw new Failure("--delimiter takes one character other than a quote, 'tab' or 'space'");
+    }
+    options.delimiter = delimiter.charAt(0);
+  }
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
+  void encoding(Charset encoding) {
+    options.encoding = encoding;
+  }
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "double|backslash|none",
+      description = "How a quoted cell holds a quote, or that no cell is quoted.")
+  void quotes(ImportOptions.Quotes quotes) {
+    options.quotes = quotes;
+  }
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description = "The table begins after this many lines.")
+  void skipLines(int count) {
+    options.skipLines = count;
+  }
+
+  @Option(
+      names = "--comment",
+      paramLabel = "TEXT",
+      description = "Leave out the lines that begin so.")
+  void comment(String start) {
+    options.comment = start;
+  }
+
+  @Option(
+      names = "--decimal-comma",
+      description = "Read 1,234 as a little over one, and 1.234 as over a thousand.")
+  private boolean decimalComma;
+
+  @Option(names = "--decimal-point", description = "The other way round.")
+  private boolean decimalPoint;
+
+  @Option(
+      names = "--number-column",
+      paramLabel = "NAME",
+      description = "Read a column as numbers, also if they look like codes. Repeats.")
+  void numberColumns(List<String> names) {
+    options.numberColumns = names;
+  }
+
+  @Option(
+      names = "--text-column",
+      paramLabel = "NAME",
+      description = "Keep a column as text. Repeats.")
+  void textColumns(List<String> names) {
+    options.textColumns = names;
+  }
+
+  @Override
+  void checkOptions() {
+    if (options.entities.isEmpty() && options.links.isEmpty()) {
+      throw new Failure("nothing to import; pass --entities FILE, --links FILE, or both");
+    }
+    Limits.checkName("type", options.type);
+    Limits.checkName("link type", Objects.requireNonNullElse(options.linkType, ""));
+    replace |= replaceAll;
+    if (Booleans.countTrue(replace, update, add) > 1) {
+      throw new Failure("pass only one of --replace, --update and --add");
+    }
+    if (decimalComma && decimalPoint) {
+      throw new Failure("pass only one of --decimal-comma and --decimal-point");
+    }
+    if ((options.skipLines != null && options.skipLines < 0) || "".equals(options.comment)) {
+      throw new Failure("--skip-lines cannot be negative, nor --comment empty");
+    }
+    options.header &= options.columns.isEmpty();
+    options.existing =
+        replaceAll
+            ? Existing.REPLACE_ALL
+            : replace
+                ? Existing.REPLACE
+                : update ? Existing.UPDATE : add ? Existing.ADD : Existing.ASK;
+    options.decimalMark =
+        decimalComma ? DecimalMark.COMMA : decimalPoint ? DecimalMark.POINT : null;
+  }
+
+  @Override
+  void run(Database db) throws IOException {
+    Importer.Result result =
+        Importer.run(
+            branch.in(db), options, LastCluster.stateDir().resolve("imports"), output::progress);
+    output.result(
+        result,
+        String.format(
+            Locale.ROOT,
+            "Imported %s and %s, and attached %,d to root.%s%s%s",
+            Words.entities(result.entities()),
+            Words.count(result.links(), "link"),
+            result.attached(),
+            result.skipped() == 0 ? "" : " Skipped " + Words.count(result.skipped(), "link") + ".",
+            result.removed() == 0
+                ? ""
+                : " Removed " + Words.count(result.removed(), "old link") + ".",
+            result.deleted() == 0 ? "" : " Deleted " + Words.entities(result.deleted()) + "."));
+  }
+}

@@ -1,0 +1,103 @@
+package org.branchgraph.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Each subcommand is a class of its own. */
+@Command(
+    name = "branchgraph",
+    description = "A distributed graph store with branches.",
+    version = "branchgraph 0.3.0",
+    mixinStandardHelpOptions = true,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          // Running a cluster.
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          NodeCommand.class,
+          CertsCommand.class,
+          RetireCommand.class,
+          ReviveCommand.class,
+          TokenCommand.class,
+
+          // Working with graphs.
+          BranchCommand.class,
+          TagCommand.class,
+          ResolveCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          GetCommand.class,
+          PutCommand.class,
+          LinkCommand.class,
+          TraverseCommand.class,
+          HistoryCommand.class,
+          DiffCommand.class,
+          MergeCommand.class,
+          DigestCommand.class,
+
+          // Keeping and copying them.
+          KeepCommand.Keep.class,
+          KeepCommand.Release.class,
+          GcCommand.class,
+          CheckCommand.class,
+          SyncCommand.class,
+          PartnerCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+
+          // Measuring and testing.
+          DemoCommand.class,
+          BenchCommand.class,
+          ProbeCommand.class,
+          TortureCommand.class,
+          CommandLine.HelpCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    var out = new PrintWriter(System.out, true, UTF_8);
+    var err = new PrintWriter(System.err, true, UTF_8);
+    System.exit(run(out, err, args));
+  }
+
+  /** Runs one command and returns its exit code: 0, 1 for a failure, or 2 for bad usage. */
+  public static int run(PrintWriter out, PrintWriter err, String... args) {
+    var errors = new Errors(args);
+    int code =
+        parser(args)
+            .setOut(out)
+            .setErr(err)
+            // An id may begin with '@', and so may a stamp.
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, Durations::parse)
+            .setParameterExceptionHandler(errors)
+            .setExecutionExceptionHandler(errors)
+            .execute(args);
+    out.flush();
+    err.flush();
+    return code;
+  }
+
+  /** Knows only the subcommand that is named, if one is: inspecting them all slows every start. */
+  private static CommandLine parser(String[] args) {
+    String first = args.length == 0 || args[0].equals("help") ? "" : args[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    var parser = new CommandLine(new Main());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(parser::addSubcommand);
+    return parser;
+  }
+}

@@ -1,0 +1,89 @@
+package org.branchgraph.cli;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.Revival;
+import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.client.Database;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "revive",
+    description =
+        "Start shards that have lost their majority for good again, from a replica that is left."
+            + " Without --accept-loss it only says what may be lost.")
+final class ReviveCommand extends ClientCommand {
+  private static final int BRANCHES_NAMED_MAX = 8;
+  private static final String WARNING =
+      """
+      Acknowledged commits may be lost, and one that spanned shards may be left in part.
+      Make sure that the lost nodes are off. If they return, their replicas of these shards are erased.
+      Nothing has been changed. To go ahead, add --accept-loss.""";
+  private static final String AFTERWARDS =
+      "Revived. Now run `check`, add nodes until `status` is healthy, and retire the lost ones.";
+
+  @Parameters(
+      paramLabel = "NODE",
+      arity = "1..*",
+      description = "The nodes whose data is gone for good, by name or address.")
+  private List<String> lost;
+
+  @Option(names = "--accept-loss", description = "Give up what only those nodes held.")
+  private boolean acceptLoss;
+
+  private boolean done;
+
+  @Override
+  void run(Database db) {
+    ReviveRequest.Builder request = ReviveRequest.newBuilder().addAllLost(lost);
+    RevivalList plan = db.call(ClusterGrpc.getReviveShardsMethod(), request.build());
+    List<Revival> revivals = plan.getRevivalsList();
+    boolean possible = revivals.stream().anyMatch(each -> each.getObstacle().isEmpty());
+    if (revivals.isEmpty()) {
+      throw new Failure("no shard has lost its majority with these nodes; see `status`");
+    } else if (acceptLoss && possible) {
+      // Its reply may be a retry's, which no longer lists what the first try has revived.
+      db.call(ClusterGrpc.getReviveShardsMethod(), request.setAcceptLoss(true).build());
+      done = revivals.stream().allMatch(each -> each.getObstacle().isEmpty());
+    }
+    String lines = revivals.stream().map(ReviveCommand::line).collect(Collectors.joining("\n"));
+    String advice = acceptLoss ? AFTERWARDS : WARNING;
+    output.result(ProtoJson.of(plan), possible ? lines + "\n\n" + advice : lines);
+  }
+
+  @Override
+  int exitCode() {
+    return done ? 0 : 1;
+  }
+
+  private static String line(Revival revival) {
+    String name = revival.getShard() == 0 ? "The catalog" : "Shard " + revival.getShard();
+    return revival.getObstacle().isEmpty()
+        ? "%s, from %s: %s.".formatted(name, revival.getSurvivor(), loss(revival))
+        : "%s cannot be revived: %s.".formatted(name, revival.getObstacle());
+  }
+
+  private static String loss(Revival revival) {
+    List<String> branches = revival.getBranchesList();
+    if (revival.getShard() == 0) {
+      return "may lose the changes to branches, tags and tokens that no other node has heard of";
+    } else if (branches.isEmpty()) {
+      return "holds no live branch";
+    }
+    int named = Math.min(BRANCHES_NAMED_MAX, branches.size());
+    return "may lose %s on %s%s"
+        .formatted(
+            revival.getKeptStamp() == 0
+                ? "recent commits"
+                : "the commits after %s (stamp %d)"
+                    .formatted(
+                        Instant.ofEpochMilli(revival.getKeptUnixMillis()), revival.getKeptStamp()),
+            String.join(", ", branches.subList(0, named)),
+            named < branches.size() ? " and " + (branches.size() - named) + " more" : "");
+  }
+}

@@ -1,0 +1,124 @@
+package org.branchgraph.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.client.Isolation.STRONG;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens clusters that earlier releases left behind when they were killed; scripts/make-data-fixture
+ * says what is in them. If this fails, teach the code to read the old data: never remake a fixture.
+ * The node's address is part of its data, so it needs the ports from 17390.
+ */
+class DataFormatTest {
+  private static final Map<String, String> DIGESTS =
+      Map.of(
+          "main", "33dfb19c05ac9427ac2e21c2d9fb1b04",
+          "orphan", "e2d2835a9f90225250432aea914ad9bc",
+          "wet", "07a12bcd6ba16adcfaa4df5706a76f32",
+          "wetter", "f8b870533fc931762a16ef1c7f47a7f5");
+  private static final String TAGGED_DIGEST = "afc05962da238cffdf4e9daf38652734";
+
+  @TempDir Path dir;
+  private LocalCluster cluster;
+
+  private void unpack(String format) throws IOException {
+    try (var zip =
+        new ZipInputStream(
+            requireNonNull(getClass().getResourceAsStream("/data-format-" + format + ".zip")))) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(dir.resolve(entry.getName()));
+        } else {
+          Files.copy(zip, dir.resolve(entry.getName()));
+        }
+      }
+    }
+    Cli.json("certs", "--dir", dir.resolve("credentials"), "127.0.0.1");
+    cluster = LocalCluster.open(dir);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.down();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-early", "1"})
+  void whatTheFirstReleaseImportedIsKeptOnceAndNothingElseIs(String format) throws IOException {
+    unpack(format);
+    cluster.up();
+    Path config = cluster.clientConfig();
+    Cli.json("gc", "run", "--config", config);
+    try (Database db = cluster.connect()) {
+      assertThat(kept(db.branch("main"))).hasSize(50).doesNotContain("root");
+      assertThat(kept(db.branch("wetter"))).doesNotContain("dam");
+      assertThat(db.branch("main").digest().digest()).isEqualTo(DIGESTS.get("main"));
+
+      Cli.json("release", "--all", "--config", config);
+      cluster.down();
+      cluster.up();
+      Cli.json("gc", "run", "--config", config);
+      assertThat(kept(db.branch("main"))).isEmpty();
+    }
+  }
+
+  private static List<String> kept(Branch branch) {
+    return branch.run(STRONG, tx -> tx.scan(null).filter(Entity::kept).map(Entity::id).toList());
+  }
+
+  private static Map<String, String> digests(Database db) {
+    return db.branches().stream().collect(toMap(Branch::name, b -> b.digest().digest()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void anOlderBackupRestoresWhole(String format) throws IOException {
+    unpack(format);
+    Path fresh = dir.resolve("fresh");
+    Cli.json("up", "--dir", fresh, "--nodes", 1, "--port", Ports.freeFor(1));
+    cluster = LocalCluster.open(fresh);
+    Cli.json("restore", dir.resolve("backup"), "--config", cluster.clientConfig());
+    try (Database db = cluster.connect()) {
+      assertThat(digests(db)).isEqualTo(DIGESTS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-early", "1", "2"})
+  void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
+    unpack(format);
+    cluster.up();
+    assertThat(dir.resolve("node-0/node.properties")).content().contains("format=3");
+    Path config = cluster.clientConfig();
+    try (Database db = cluster.connect()) {
+      assertThat(digests(db)).isEqualTo(DIGESTS);
+      assertThat(Cli.json("digest", "--at", "surveyed", "--config", config).get("digest").asText())
+          .isEqualTo(TAGGED_DIGEST);
+      assertThat(Cli.json("check", "--config", config).get("problems")).isEmpty();
+
+      Cli.json("merge", "wetter", "--into", "main", "--config", config);
+      try (Transaction tx = db.branch("main").transaction(STRONG)) {
+        assertThat(tx.get("dam", true).orElseThrow().content().toStringUtf8()).endsWith("\n9000\n");
+      }
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package org.branchgraph.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.client.Config;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.LocalNode;
+import org.branchgraph.local.Poll;
+import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code up}, {@code down} and {@code status}, on real processes. */
+class LocalClusterTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private final int port = Ports.freeFor(4);
+  private final List<String> written = new ArrayList<>();
+  @TempDir Path dir;
+
+  @AfterEach
+  void killWhatIsLeft() {
+    if (LocalCluster.specOf(dir).isPresent()) {
+      LocalCluster.open(dir).nodes().forEach(LocalNode::kill);
+    }
+  }
+
+  @Test
+  void keepsItsDataThroughStopsCrashesAndGrowth() throws IOException {
+    JsonNode first = up("--port", port, "--own-addresses");
+    assertThat(first.findValuesAsText("address"))
+        .containsExactly(
+            "127.0.0.2:" + port, "127.0.0.3:" + (port + 10), "127.0.0.4:" + (port + 20));
+    LocalCluster cluster = LocalCluster.open(dir);
+    write(cluster);
+    assertThat(up()).as("a second up changes nothing").isEqualTo(first);
+
+    assertThat(Cli.json("down", "--dir", dir).get("stopped").asInt()).isEqualTo(3);
+    for (LocalNode node : cluster.nodes()) {
+      assertThat(Files.readString(node.log())).contains("Stopped").doesNotContain("Halting");
+    }
+    up();
+    write(cluster);
+
+    cluster.nodes().forEach(LocalNode::kill);
+    assertThat(up("--nodes", 4).get("nodes")).hasSize(4);
+    cluster.awaitHealthy(PATIENCE);
+    assertThat(status(cluster).get("nodes")).hasSize(4);
+    LocalCluster.open(dir).nodes().forEach(node -> assertAllThere(cluster, node));
+    assertSecretsAreKept(cluster);
+  }
+
+  @Test
+  void refillsANodeWhoseFolderIsGoneOldOrDamaged() throws Exception {
+    up("--port", port);
+    LocalCluster cluster = LocalCluster.open(dir);
+    write(cluster);
+
+    cluster.node(0).wipe();
+    assertThat(Poll.until(PATIENCE, () -> !status(cluster).get("healthy").asBoolean())).isTrue();
+    recover(cluster, cluster.node(0));
+
+    LocalNode old = cluster.node(1);
+    Path backup = dir.resolve("backup");
+    old.stop();
+    new ProcessBuilder("cp", "-a", old.dir().toString(), backup.toString()).start().waitFor();
+    recover(cluster, old);
+    old.wipe();
+    Files.move(backup, old.dir());
+    recover(cluster, old);
+
+    LocalNode damaged = cluster.node(2);
+    damaged.stop();
+    damage(damaged);
+    recover(cluster, damaged);
+    assertThat(damaged.dir()).isDirectoryContaining("glob:**/set-aside-*");
+  }
+
+  @Test
+  void theOnlyCopyStaysInPlaceThoughTheNodeIsNoLongerToldOfIt() throws Exception {
+    assertOnlyCopyStaysInPlace(argument -> !argument.matches("--(replicas|founders)=.*"), false);
+  }
+
+  @Test
+  void theOnlyCopyStaysInPlaceInAFolderOfTheFirstRelease() throws Exception {
+    assertOnlyCopyStaysInPlace(argument -> true, true);
+  }
+
+  private void assertOnlyCopyStaysInPlace(Predicate<String> keptArguments, boolean unmarked)
+      throws Exception {
+    up("--port", port, "--nodes", 1);
+    LocalCluster cluster = LocalCluster.open(dir);
+    write(cluster);
+    LocalNode only = cluster.node(0);
+    List<String> command =
+        Splitter.on('\0')
+            .omitEmptyStrings()
+            .splitToStream(Files.readString(Path.of("/proc/" + only.pid() + "/cmdline")))
+            .filter(keptArguments)
+            .toList();
+    only.stop();
+    damage(only);
+    if (unmarked) {
+      Files.delete(only.dir().resolve("data/only-copy"));
+    }
+
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(only.log().toFile());
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process again = builder.start();
+    try {
+      assertThat(again.waitFor(Duration.ofMinutes(1))).isTrue();
+    } finally {
+      again.destroyForcibly();
+    }
+    assertThat(only.log()).content().contains("The only copy of the data is damaged");
+    assertThat(only.dir()).isDirectoryNotContaining("glob:**/set-aside-*");
+  }
+
+  @Test
+  void aRollingRestartFailsNoCall() {
+    up("--port", port);
+    LocalCluster cluster = LocalCluster.open(dir);
+    CompletableFuture<Void> restarts =
+        Background.run(
+            () -> {
+              for (LocalNode node : cluster.nodes()) {
+                node.stop();
+                up();
+                cluster.awaitHealthy(PATIENCE);
+              }
+            });
+    try (Database db = cluster.connect()) {
+      while (!restarts.isDone()) {
+        write(db, 4);
+      }
+    } finally {
+      restarts.join();
+    }
+    assertAllThere(cluster, cluster.node(0));
+  }
+
+  @Test
+  void explainsATakenPortAndLetsTheNextTryDiffer() throws IOException {
+    try (var taken = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
+      Cli refused = Cli.run("up", "--dir", dir, "--nodes", 1, "--port", port);
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.err()).contains("cannot listen", ":" + taken.getLocalPort());
+      up("--nodes", 1, "--port", port + 10);
+    }
+    write(LocalCluster.open(dir));
+    assertThat(Cli.run("up", "--dir", dir, "--port", port).err()).contains("cannot change");
+    LocalCluster.open(dir).node(0).wipe();
+    assertThat(Cli.run("up", "--dir", dir).err()).contains("folder in", "is gone");
+  }
+
+  @Test
+  void refusesBadOptionsBeforeWritingAnything() {
+    assertThat(Cli.run("up", "--dir", dir, "--retention", "soon").err()).contains("like 10s");
+    assertThat(Cli.run("up", "--dir", dir, "--replicas", 5).err()).contains("raise --nodes");
+    assertThat(Cli.run("up", "--dir", dir, "--port", 65530).err()).contains("below 65536");
+    assertThat(Cli.run("down", "--dir", dir, "--json").document().get("message").asText())
+        .contains("holds no cluster");
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private static void damage(LocalNode node) throws IOException {
+    try (Stream<Path> files = Files.list(node.dir().resolve("data/store"))) {
+      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+        Files.write(table, new byte[(int) Files.size(table)]);
+      }
+    }
+  }
+
+  private JsonNode up(Object... options) {
+    return Cli.json(Stream.concat(Stream.of("up", "--dir", dir), Stream.of(options)).toArray());
+  }
+
+  private static JsonNode status(LocalCluster cluster) {
+    Cli run = Cli.run("status", "--json", "--config", cluster.clientConfig());
+    assertThat(run.exitCode()).isEqualTo(run.document().get("healthy").asBoolean() ? 0 : 1);
+    return run.document();
+  }
+
+  private void recover(LocalCluster cluster, LocalNode node) {
+    up();
+    cluster.awaitHealthy(PATIENCE);
+    write(cluster);
+    assertAllThere(cluster, node);
+  }
+
+  /** Enough entities to reach every shard. */
+  private void write(LocalCluster cluster) {
+    try (Database db =
+        Database.connect(Config.load(cluster.clientConfig()).withTimeout(PATIENCE))) {
+      write(db, 50);
+    }
+  }
+
+  private void write(Database db, int count) {
+    List<String> ids =
+        Stream.iterate(written.size(), i -> i + 1).limit(count).map(i -> "e" + i).toList();
+    db.branch("main")
+        .run(
+            Isolation.STRONG,
+            tx -> {
+              ids.forEach(id -> tx.create(id, "Reach", Map.of()));
+              return null;
+            });
+    written.addAll(ids);
+  }
+
+  private void assertAllThere(LocalCluster cluster, LocalNode through) {
+    Config config = Config.load(cluster.clientConfig()).withNodes(List.of(through.address()));
+    try (Database db = Database.connect(config.withTimeout(PATIENCE))) {
+      var found = db.branch("main").run(Isolation.STRONG, tx -> tx.getMany(written, false));
+      assertThat(found).hasSameSizeAs(written).allMatch(Optional::isPresent);
+    }
+  }
+
+  private void assertSecretsAreKept(LocalCluster cluster) throws IOException {
+    String token = Config.load(cluster.clientConfig()).token();
+    try (Stream<Path> files = Files.walk(dir)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (file.toString().matches(".*(client\\.json|\\.token|-key\\.pem)")) {
+          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+              .isEqualTo("rw-------");
+        } else if (file.startsWith(dir.resolve("logs"))) {
+          assertThat(Files.readString(file)).doesNotContain(token);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.branchgraph.files.Cells.Line;
+
+/** Reads CSV and its kin. */
+final class DelimitedFile implements Table {
+  private static final Pattern TOTALS = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
+
+  private final InputFile file;
+  private final ImportOptions options;
+  private final Layout layout;
+  private final Header header;
+  private final List<Column> columns;
+
+  DelimitedFile(InputFile file) throws IOException {
+    this.file = file;
+    this.options = file.options();
+    this.layout = Layout.find(file);
+    try {
+      this.header = Header.parse(layout.titles(), file).withVendorTypes().withPropNames();
+    } catch (BadValue e) {
+      throw file.error(layout.line(), e.cause());
+    }
+    this.columns = header.columns();
+    if (columns.getFirst().title.isEmpty()
+        && layout.rows().stream().allMatch(row -> row.cells().getFirst().matches("\\d*"))) {
+      header.leaveOutRowNumbers(0);
+    }
+  }
+
+  @Override
+  public boolean hasSemicolons() {
+    return layout.dialect().delimiter() == ';';
+  }
+
+  @Override
+  public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
+    if (layout.line() > 1) {
+      notes.accept("the table begins at line " + layout.line());
+    }
+    header.notes().forEach(notes);
+    List<String> formatRow = layout.formatRow();
+    String comment = options.comment == null && layout.isRdb() ? "#" : options.comment;
+    var filled = new BitSet();
+    Row last = null;
+    try (var reader = new Cells(file, layout.dialect())) {
+      for (Line line; (line = reader.next()) != null; ) {
+        List<String> cells = line.cells();
+        // Files that were joined end to end repeat their header.
+        if (line.number() < layout.line()
+            || (options.header && cells.equals(layout.titles()))
+            || cells.equals(formatRow)
+            || (comment != null && line.beginsWith(comment))) {
+          continue;
+        }
+        check(line);
+        last = header.row(line.number());
+        for (int i = 0; i < columns.size(); i++) {
+          String cell = i < cells.size() ? cells.get(i) : "";
+          last.addText(columns.get(i), cell, line.quoted().get(i));
+          filled.set(i, filled.get(i) || !cell.isEmpty());
+        }
+        rows.accept(last);
+      }
+    }
+    if (last != null) {
+      checkForTotals(last);
+      checkForEmptyEnd(filled);
+    }
+  }
+
+  private void check(Line line) {
+    String first = line.cells().getFirst();
+    if (line.beginsWith("#")
+        && options.comment == null
+        && !Numerals.isGap(first)
+        && columns.getFirst().type != CellType.TEXT) {
+      throw file.error(
+          line.number(),
+          "%s may begin a comment; pass --comment '#' if it does, or --text-column 1 if it is data"
+              .formatted(quote(first)));
+    }
+    if (!layout.fits(line)) {
+      throw file.error(
+          line.number(),
+          ("%d cells, where line %d has %d; check --delimiter and --quotes, and remove lines that"
+                  + " are no part of the table, or pass --skip-lines for those above it")
+              .formatted(line.cells().size(), layout.line(), Cells.width(layout.titles())));
+    }
+  }
+
+  /** Without a header, nothing else shows that delimiters were doubled to align the columns. */
+  private void checkForEmptyEnd(BitSet filled) {
+    for (int i = 0; !options.header && i < columns.size() - 1; i++) {
+      if (columns.get(i).isEnd() && !filled.get(i)) {
+        throw file.error(
+            layout.line(),
+            "column %s is empty in every row; check --delimiter, --source-column and --target-column"
+                .formatted(quote(columns.get(i).title)));
+      }
+    }
+  }
+
+  private void checkForTotals(Row last) {
+    List<String> ids =
+        last.cells.stream()
+            .filter(cell -> cell.column().holdsIds())
+            .flatMap(cell -> Stream.ofNullable(cell.spelling()))
+            .filter(id -> !file.nulls().isEnd(id))
+            .toList();
+    if (!ids.isEmpty()
+        && (ids.size() == 1 || file.kind().hasEntities())
+        && TOTALS.matcher(ids.getFirst()).matches()) {
+      throw file.error(
+          last.line,
+          "this looks like a row of totals; remove it, or move it up if it is an entity");
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.branchgraph.files;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Value;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.client.Values;
+
+/** Works out what a row changes, and puts that into the form of the wire. */
+final class Edits {
+  private Edits() {}
+
+  /**
+   * The props of an entity or link once a row is written over it. A number keeps the type that it
+   * has there, unless the row declares one.
+   *
+   * @param open which of the row's props have no declared type
+   * @param cleared which props go unless the row has them
+   */
+  static Map<String, Object> updated(
+      Map<String, Object> stored,
+      Map<String, Object> row,
+      Predicate<String> open,
+      Predicate<String> cleared) {
+    Map<String, Object> props = new LinkedHashMap<>(stored);
+    props.keySet().removeIf(cleared);
+    row.forEach(
+        (name, value) -> {
+          Held held = open.test(name) ? Held.of(stored.get(name)) : null;
+          props.put(name, held == null ? value : held.fit(value));
+        });
+    return props;
+  }
+
+  static Edit put(Entity entity, Set<String> removed) {
+    var put = encode(entity).toBuilder();
+    removed.forEach(
+        name -> put.addPropsBuilder().setName(name).setValue(Value.getDefaultInstance()));
+    return Edit.newBuilder().setPut(put).build();
+  }
+
+  static Edit link(Link link) {
+    return Edit.newBuilder().setLink(encode(link)).build();
+  }
+
+  static Edit unlink(Link link) {
+    return Edit.newBuilder().setUnlink(encode(link).toBuilder().clearProps()).build();
+  }
+
+  static Link with(Link link, String key, Map<String, Object> props) {
+    return new Link(link.source(), link.type(), link.target(), key, props);
+  }
+
+  static org.branchgraph.api.Entity encode(Entity entity) {
+    return org.branchgraph.api.Entity.newBuilder()
+        .setId(entity.id())
+        .setType(entity.type())
+        .addAllProps(Values.encode(entity.props()))
+        .setContent(entity.content())
+        .setKept(entity.kept())
+        .build();
+  }
+
+  static org.branchgraph.api.Link encode(Link link) {
+    return org.branchgraph.api.Link.newBuilder()
+        .setSource(link.source())
+        .setType(link.type())
+        .setTarget(link.target())
+        .setKey(link.key())
+        .addAllProps(Values.encode(link.props()))
+        .build();
+  }
+}

@@ -1,0 +1,135 @@
+package org.branchgraph.files;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.List;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.IdHash;
+import org.branchgraph.api.Request;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+
+/**
+ * One thing that the files or the branch say of an entity or a link, on its way through a {@link
+ * Sorter}.
+ *
+ * @param place what it is sorted by first
+ * @param name an id, or the ends and type of a link
+ * @param file the number of the file that says it, if one does
+ * @param number that of the link or entity in the {@link Outline}, or -1
+ * @param body an encoded entity or link, or some edits
+ */
+record Fact(int place, String name, Tag tag, int file, long line, long number, MemorySegment body) {
+  enum Tag {
+    // Of an entity.
+    ROW,
+    SOURCE,
+    TARGET,
+    ON_BRANCH,
+    // Of a link in the files.
+    KEYLESS,
+    KEYED,
+    /** Its key is the id of the row's entity, which is neither of its ends. */
+    KEYED_BY_ID,
+    // What becomes of a link on the branch unless the files list it. The later overrule the
+    // earlier.
+    STAYS,
+    /** It stays, but the files may be meant to correct it. */
+    DOUBTFUL,
+    /** It stays, and so its target cannot be deleted. */
+    BLOCKS,
+    /** It goes if the files are a whole table of links, and not just the rows that changed. */
+    UNLISTED,
+    GOES,
+    EDITS
+  }
+
+  static final Comparator<Fact> IN_FILE_ORDER =
+      Comparator.comparingInt(Fact::file).thenComparingLong(Fact::line);
+
+  private static final int ROW_BYTES_MAX = 64 << 20;
+  private static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);
+
+  static Fact about(String id, Tag tag, int file, long line, long number) {
+    return new Fact(place(id), id, tag, file, line, number, EMPTY);
+  }
+
+  static Fact of(Entity entity, int file, long line) {
+    return new Fact(
+        place(entity.id()), entity.id(), Tag.ROW, file, line, -1, body(Edits.encode(entity)));
+  }
+
+  /**
+   * Links with the same source and type sort together, and among them those with the same target.
+   */
+  static Fact of(Link link, Tag tag, int file, long line, long number) {
+    String name = sourceAndType(link) + link.target();
+    return new Fact(place(link.source()), name, tag, file, line, number, body(Edits.encode(link)));
+  }
+
+  /** Edits that are to commit together. */
+  static Fact of(int place, Edit... edits) {
+    return new Fact(
+        place,
+        "",
+        Tag.EDITS,
+        0,
+        0,
+        -1,
+        body(Request.newBuilder().addAllEdits(List.of(edits)).build()));
+  }
+
+  static String sourceAndType(Link link) {
+    return (char) link.source().length()
+        + link.source()
+        + (char) link.type().length()
+        + link.type();
+  }
+
+  /** Ids that are near each other by this lie in one shard, and side by side on its disks. */
+  static int place(String id) {
+    byte[] utf8 = id.getBytes(UTF_8);
+    return (int) IdHash.wide(utf8, 0, utf8.length);
+  }
+
+  /** Interleaves the ends' places, so that links that are near each other join few shards. */
+  static int place(Link link) {
+    return Integer.expand(place(link.source()) >>> Short.SIZE, 0xAAAAAAAA)
+        | Integer.expand(place(link.target()) >>> Short.SIZE, 0x55555555);
+  }
+
+  Entity entity() {
+    return Entity.of(parse(org.branchgraph.api.Entity.parser()));
+  }
+
+  /** A prop without a value is one to be removed. */
+  org.branchgraph.api.Link link() {
+    return parse(org.branchgraph.api.Link.parser());
+  }
+
+  List<Edit> edits() {
+    return parse(Request.parser()).getEditsList();
+  }
+
+  private <T> T parse(Parser<T> parser) {
+    try {
+      return parser.parseFrom(body.toArray(JAVA_BYTE));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("a temporary file is damaged", e);
+    }
+  }
+
+  private static MemorySegment body(MessageLite subject) {
+    if (subject.getSerializedSize() > ROW_BYTES_MAX) {
+      throw new BadValue("the row is over the limit of 64 MiB; split it");
+    }
+    return MemorySegment.ofArray(subject.toByteArray());
+  }
+}

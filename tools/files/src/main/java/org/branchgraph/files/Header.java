@@ -1,0 +1,297 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.files.Column.Role;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each of a file's columns its roles. */
+final class Header {
+  private final InputFile file;
+  private final ImportOptions options;
+
+  /** As the file has them. */
+  private final List<String> written;
+
+  private final List<Column> columns = new ArrayList<>();
+
+  /** The cells of the last columns, which a part has in the names of its folders. */
+  private final List<String> constants = new ArrayList<>();
+
+  private final List<String> notes = new ArrayList<>();
+  private final boolean vendor;
+
+  private Header(List<String> written, InputFile file) {
+    this.file = file;
+    this.options = file.options();
+    this.written = options.columns.isEmpty() || options.header ? written : options.columns;
+    if (this.written.size() != written.size()) {
+      throw new BadValue(
+          "%d cells, where --columns names %d", written.size(), options.columns.size());
+    }
+    this.written.forEach(title -> columns.add(Column.parse(title, file.kind())));
+    for (String title : file.partition().keySet()) {
+      if (named(title).isEmpty()) {
+        columns.add(new Column(title, file.kind()));
+        columns.getLast().mixed = true;
+        constants.add(file.partition().get(title));
+      }
+    }
+    for (var rename : options.renames.entrySet()) {
+      Column renamed = Column.parse(rename.getValue(), file.kind());
+      find(rename.getKey()).ifPresent(old -> columns.set(columns.indexOf(old), renamed));
+    }
+    this.vendor = has(Role.ID) || has(Role.SOURCE) || has(Role.KEY);
+  }
+
+  /**
+   * Reads a header.
+   *
+   * @throws BadValue if the columns that the kind of file needs are not there
+   */
+  static Header parse(List<String> titles, InputFile file) {
+    var header = new Header(titles, file);
+    header.assignRoles();
+    return header;
+  }
+
+  /** The name of a link's end if the titles have only the other end, or else null. */
+  static @Nullable String lackingEnd(List<String> titles, InputFile file) {
+    var header = new Header(titles, file);
+    if (header.source().isEmpty() == header.target().isEmpty()) {
+      return null;
+    }
+    return header.source().isEmpty()
+        ? requireNonNullElse(header.options.sourceColumn, "source")
+        : requireNonNullElse(header.options.targetColumn, "target");
+  }
+
+  /** A column in the object that holds an export's props. */
+  static Column exported(String title, InputFile file) {
+    ImportOptions options = file.options();
+    var column = new Column(options.renames.getOrDefault(title, title), file.kind());
+    List<String> names = List.of(title, column.name);
+    column.type = Collections.disjoint(options.textColumns, names) ? null : CellType.TEXT;
+    column.exported = true;
+    if (file.kind() == Kind.BOTH && options.linkColumns.contains(title)) {
+      column.giveToLink(Role.PROP);
+    }
+    if (options.ignoredColumns.contains(title)) {
+      column.ignore();
+    }
+    file.unseenColumns().remove(title);
+    return column;
+  }
+
+  /** The titles of a file without a header. */
+  static List<String> numbers(int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(Integer::toString).toList();
+  }
+
+  /** Whether the columns that the import needs were all given by their numbers. */
+  static boolean isChosenByNumber(InputFile file) {
+    ImportOptions options = file.options();
+    Predicate<@Nullable String> number = name -> name != null && Numerals.isDigits(name);
+    return (!file.kind().hasEntities() || number.test(options.idColumn))
+        && (!file.kind().hasLinks()
+            || (number.test(options.sourceColumn) && number.test(options.targetColumn)));
+  }
+
+  /** Those that are in the file itself. */
+  List<Column> columns() {
+    return columns.subList(0, written.size());
+  }
+
+  /** Begins a row, with the cells that all rows share. */
+  Row row(long line) {
+    var row = new Row(line);
+    for (int i = 0; i < constants.size(); i++) {
+      row.addText(columns.get(written.size() + i), constants.get(i), false);
+    }
+    return row;
+  }
+
+  /** A row of a format that has types of its own. */
+  Row row(long line, List<@Nullable Object> trees) {
+    Row row = row(line);
+    try {
+      for (int i = 0; i < written.size(); i++) {
+        row.addTyped(columns.get(i), i < trees.size() ? trees.get(i) : null);
+      }
+    } catch (BadValue e) {
+      throw file.error(line, e.cause());
+    }
+    return row;
+  }
+
+  List<String> notes() {
+    return notes;
+  }
+
+  /** Unless an option has a use for them. */
+  void leaveOutRowNumbers(int index) {
+    Column column = columns.get(index);
+    if (column.isOpen() && !column.isEnd() && column.title.equals(written.get(index))) {
+      notes.add("column %d has no name, and is left out as row numbers".formatted(index + 1));
+      column.ignore();
+    }
+  }
+
+  /** Both vendors define a column of CSV that has no type as text. */
+  Header withVendorTypes() {
+    columns().stream()
+        .filter(column -> vendor && column.isOpen() && !column.numeric)
+        .forEach(column -> column.type = CellType.TEXT);
+    return this;
+  }
+
+  /** Settles the case of the props' names, for a file that has one header. */
+  Header withPropNames() {
+    boolean folds = HeaderCase.folds(titles(), file.kind(), options);
+    boolean folded = false;
+    for (Column column : columns) {
+      if (folds && options.propCase == ImportOptions.PropCase.AUTO && !column.space.isEmpty()) {
+        throw new BadValue(
+            "the header is in capitals, and its id space becomes part of every id; spell the header as it is meant, or pass --prop-case keep or lower");
+      }
+      String name = folds ? HeaderCase.lower(column.name) : column.name;
+      folded |= (column.isProp() || column.keepsId) && !name.equals(column.name);
+      column.name = name;
+      if (!column.unused.isEmpty()) {
+        notes.add(
+            "column %s is kept as it is spelled, whatever %s says"
+                .formatted(quote(name), quote(column.unused)));
+      }
+    }
+    if (folded) {
+      notes.add(
+          "the props are named in lower case; --prop-case keep names them as the header does");
+    }
+    return distinct();
+  }
+
+  /** Refuses two columns for one thing, of which one would be lost. */
+  Header distinct() {
+    Set<Object> seen = new HashSet<>();
+    for (int i = 0; i < columns.size(); i++) {
+      Column column = columns.get(i);
+      if ((column.entity == Role.ID && !seen.add(Role.ID))
+          || ((column.isEnd() || column.link == Role.KEY) && !seen.add(column.link))
+          || ((column.isProp() || column.keepsId)
+              && !column.name.isEmpty()
+              && !seen.add(column.name))) {
+        throw new BadValue(
+            "the column %s comes twice; pass --rename %d=NAME or --ignore-column %d",
+            quote(column.title), i + 1, i + 1);
+      }
+    }
+    return this;
+  }
+
+  private void assignRoles() {
+    all(options.ignoredColumns).forEach(Column::ignore);
+    all(options.textColumns).forEach(column -> column.type = CellType.TEXT);
+    all(options.numberColumns).forEach(column -> column.numeric = true);
+    if (file.kind().hasEntities()) {
+      require(Role.ID, options.idColumn, locate(options.idColumn, "id"), "id");
+      locate(options.typeColumn, "type")
+          .filter(column -> column.entity == Role.PROP)
+          .ifPresent(column -> column.entity = Role.TYPE);
+    }
+    if (file.kind().hasLinks()) {
+      require(Role.SOURCE, options.sourceColumn, source(), "source");
+      require(Role.TARGET, options.targetColumn, target(), "target");
+      locate(null, "key")
+          .filter(column -> column.isProp() && !column.isEnd())
+          .ifPresent(column -> column.link = Role.KEY);
+      // In a table that was not made for this import, "type" may be the type of anything.
+      boolean foreign =
+          (options.sourceColumn != null || options.targetColumn != null)
+              && options.linkType != null;
+      if (options.linkTypeColumn != null || (file.kind() == Kind.LINKS && !foreign)) {
+        locate(options.linkTypeColumn, "type")
+            .filter(column -> !column.isIgnored())
+            .ifPresent(column -> column.giveToLink(Role.TYPE));
+      }
+      all(options.linkColumns).filter(Column::isProp).forEach(at -> at.giveToLink(Role.PROP));
+    }
+  }
+
+  private Optional<Column> source() {
+    return locate(options.sourceColumn, "source", "from");
+  }
+
+  private Optional<Column> target() {
+    return locate(options.targetColumn, "target", "to");
+  }
+
+  private void require(Role role, @Nullable String chosen, Optional<Column> found, String usual) {
+    String shown = quote(String.join(", ", titles()));
+    if (found.isPresent()) {
+      Column column = found.orElseThrow();
+      column.mixed = true;
+      column.entity = role == Role.ID ? role : column.entity;
+      column.link = role == Role.ID ? column.link : role;
+    } else if (chosen != null) {
+      throw new BadValue("no column %s among %s; check --%s-column", quote(chosen), shown, usual);
+    } else if (!has(role)) {
+      throw new BadValue(
+          "no column '%s' among %s; name one with --%s-column, and pass --no-header if there is no header",
+          usual, shown, usual);
+    }
+  }
+
+  /** In a file of Neo4j's or Neptune's, a column called "type" or "key" is just a prop. */
+  private Optional<Column> locate(@Nullable String chosen, String... usualNames) {
+    return chosen != null
+        ? find(chosen)
+        : Arrays.stream(usualNames)
+            .filter(_ -> !vendor)
+            .flatMap(name -> named(name).stream())
+            .findFirst();
+  }
+
+  private Stream<Column> all(List<String> names) {
+    return names.stream().flatMap(name -> find(name).stream());
+  }
+
+  /** The column that an option means, by either of its names or by its number. */
+  private Optional<Column> find(String name) {
+    int index =
+        written.contains(name) ? written.indexOf(name) : numbers(written.size()).indexOf(name);
+    Optional<Column> found =
+        named(name).or(() -> index < 0 ? Optional.empty() : Optional.of(columns.get(index)));
+    found.ifPresent(_ -> file.unseenColumns().remove(name));
+    return found;
+  }
+
+  private Optional<Column> named(String name) {
+    return columns.stream()
+        .filter(
+            at ->
+                name.equalsIgnoreCase(at.title)
+                    || (!name.isEmpty() && name.equalsIgnoreCase(at.name)))
+        .min(Comparator.comparing(column -> !name.equals(column.title)));
+  }
+
+  private boolean has(Role role) {
+    return columns.stream().anyMatch(column -> column.entity == role || column.link == role);
+  }
+
+  private List<String> titles() {
+    return Lists.transform(columns(), column -> column.title);
+  }
+}

@@ -1,0 +1,130 @@
+package org.branchgraph.files;
+
+import com.google.common.io.CharSource;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackReader;
+import java.io.Reader;
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * A file to import, in whichever format it has.
+ *
+ * @param isPart whether it is one of a data set's parts, which a program has cut
+ * @param partition the cells that its folders stand for
+ * @param unseenColumns the names in options for which no file has shown a column yet
+ */
+record InputFile(
+    Path path,
+    Kind kind,
+    boolean isPart,
+    Map<String, String> partition,
+    ImportOptions options,
+    Nulls nulls,
+    Set<String> unseenColumns) {
+  private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
+  private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
+  private static final String PARQUET = "PAR1";
+  private static final int BYTE_ORDER_MARK = 0xFEFF;
+
+  /**
+   * The files that the options name, those of entities first. One that they name as both comes
+   * once.
+   */
+  static List<InputFile> all(ImportOptions options, Set<String> unseenColumns) throws IOException {
+    Map<Path, InputFile> files = new LinkedHashMap<>();
+    for (Kind kind : List.of(Kind.ENTITIES, Kind.LINKS)) {
+      for (Path path : kind == Kind.ENTITIES ? options.entities : options.links) {
+        for (Path part : Files.isDirectory(path) ? Partition.parts(path) : List.of(path)) {
+          if (Files.exists(part) && !Files.isRegularFile(part)) {
+            throw new BadFileException(part, "it is a pipe or a device; name a file or a folder");
+          }
+          InputFile same = files.get(part.toRealPath());
+          boolean isPart = !part.equals(path) || Partition.isNamedAsPart(part);
+          files.put(
+              part.toRealPath(),
+              new InputFile(
+                  part,
+                  same == null || same.kind == kind ? kind : Kind.BOTH,
+                  isPart,
+                  isPart || startsWith(part, PARQUET) ? Partition.cells(part) : Map.of(),
+                  options,
+                  new Nulls(options.nulls),
+                  unseenColumns));
+        }
+      }
+    }
+    return List.copyOf(files.values());
+  }
+
+  /** Looks the file over. */
+  Table open() throws IOException {
+    if (startsWith(path, PARQUET)) {
+      return new ParquetFile(this);
+    } else if (startsWith(path, "PK\3\4")) {
+      throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
+    } else if (JSON_NAME.matcher(path.toString()).find()
+        || JSON_START.matcher(beginning(200)).lookingAt()) {
+      return new JsonLinesFile(this);
+    } else if (beginning(1 << 16).isBlank()) {
+      return (rows, notes) -> notes.accept("it is empty");
+    }
+    return new DelimitedFile(this);
+  }
+
+  /** Bytes that are no text become a lone surrogate, so that the error can name the very line. */
+  CharSource text() {
+    return new CharSource() {
+      @Override
+      public Reader openStream() throws IOException {
+        var decoder =
+            options
+                .encoding
+                .newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith("\uDC00");
+        var reader = new PushbackReader(new InputStreamReader(bytes(), decoder));
+        int first = reader.read();
+        if (first >= 0 && first != BYTE_ORDER_MARK) {
+          reader.unread(first);
+        }
+        return reader;
+      }
+    };
+  }
+
+  BadFileException error(long line, String cause) {
+    return new BadFileException(path, line, cause);
+  }
+
+  private InputStream bytes() throws IOException {
+    boolean compressed = startsWith(path, "\37\213");
+    var raw = new BufferedInputStream(Files.newInputStream(path), 1 << 16);
+    return compressed ? new GZIPInputStream(raw, 1 << 16) : raw;
+  }
+
+  private String beginning(int length) throws IOException {
+    try (Reader reader = text().openStream()) {
+      var chars = new char[length];
+      return new String(chars, 0, Math.max(0, reader.read(chars)));
+    }
+  }
+
+  private static boolean startsWith(Path path, String magic) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      return new String(in.readNBytes(magic.length()), StandardCharsets.ISO_8859_1).equals(magic);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.branchgraph.files.BadValue.quote;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one JSON object to a row. Its props stand beside the id or, as export writes them, in an
+ * object {@code props}.
+ */
+final class JsonLinesFile implements Table {
+  private static final int HEADERS_MAX = 1000;
+
+  private final InputFile file;
+
+  /** Each row has its own keys, but most files have few sets of them. */
+  private final Map<List<String>, Header> headers = new HashMap<>();
+
+  // Most writers leave out what is null, such as an outlet's target. But some row has to have it.
+  private @Nullable String lackingEnd;
+  private boolean sawEnds;
+
+  JsonLinesFile(InputFile file) {
+    this.file = file;
+  }
+
+  @Override
+  public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
+    long line = 1;
+    try (JsonParser json = JsonValues.JSON.createParser(file.text().openStream())) {
+      for (JsonToken token; (token = json.nextToken()) != null; line = 0) {
+        line = json.currentTokenLocation().getLineNr();
+        // The rows may also stand in one array.
+        boolean outer =
+            token == JsonToken.START_ARRAY && json.getParsingContext().getNestingDepth() == 1;
+        if (token == JsonToken.START_OBJECT && JsonValues.read(json) instanceof Map<?, ?> object) {
+          rows.accept(row(line, object));
+        } else if (!outer && token != JsonToken.END_ARRAY) {
+          throw new BadValue("%s is no object; write one {...} to a line", quote(json.getText()));
+        }
+      }
+    } catch (BadValue e) {
+      throw file.error(line, e.cause());
+    } catch (JsonProcessingException e) {
+      throw file.error(
+          line > 0 || e.getLocation() == null ? line : e.getLocation().getLineNr(),
+          "this is not valid JSON: " + e.getOriginalMessage());
+    }
+    if (lackingEnd != null && !sawEnds && !file.isPart()) {
+      throw file.error(
+          1,
+          "no row has %s; check --source-column and --target-column".formatted(quote(lackingEnd)));
+    }
+  }
+
+  private Row row(long line, Map<?, ?> object) {
+    boolean entities = file.kind().hasEntities();
+    Map<?, ?> props = take(object, "props", Map.class, true);
+    // In a row whose props stand beside the id, "kept" is one of them.
+    Boolean kept = take(object, "kept", Boolean.class, entities && props != null);
+    ByteString content = take(object, "content", ByteString.class, entities);
+    var fields = new Trees.Fields(object, file);
+    if (headers.size() == HEADERS_MAX) {
+      headers.clear();
+    }
+    Row row = headers.computeIfAbsent(fields.names, this::header).row(line, fields.values);
+    row.objects.addAll(fields.objects);
+    row.kept = Boolean.TRUE.equals(kept);
+    row.content = requireNonNullElse(content, ByteString.EMPTY);
+    var exported = new Trees.Fields(requireNonNullElse(props, Map.of()), file);
+    row.objects.addAll(exported.objects);
+    for (int i = 0; i < exported.names.size(); i++) {
+      row.addTyped(Header.exported(exported.names.get(i), file), exported.values.get(i));
+    }
+    return row;
+  }
+
+  private static <T> @Nullable T take(
+      Map<?, ?> object, String name, Class<T> type, boolean wanted) {
+    return wanted && type.isInstance(object.get(name)) ? type.cast(object.remove(name)) : null;
+  }
+
+  /** Adds the name of a link's end, if the row has only the other. */
+  private Header header(List<String> names) {
+    boolean mayLack =
+        file.kind() == Kind.BOTH
+            || (file.kind() == Kind.LINKS && file.options().targetColumn != null);
+    String lacking = mayLack ? Header.lackingEnd(names, file) : null;
+    sawEnds |= lacking == null;
+    lackingEnd = lacking == null ? lackingEnd : lacking;
+    return Header.parse(Stream.concat(names.stream(), Stream.ofNullable(lacking)).toList(), file)
+        .distinct();
+  }
+}

@@ -1,0 +1,330 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+import static org.branchgraph.files.Graph.ROOT;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.files.Cells.Line;
+import org.branchgraph.files.ImportOptions.Quotes;
+import org.branchgraph.files.Numerals.Shape;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a delimited file's table is.
+ *
+ * @param lines the file's first lines
+ * @param start which of them is the header or, without one, the first row
+ * @param titles the header's cells, or the columns' numbers
+ */
+record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List<String> titles) {
+  private static final List<Character> DELIMITERS = List.of('\t', ',', ';', '|');
+  private static final int LINES_SAMPLED = 200;
+  private static final Pattern COMMENT = Pattern.compile("#([ #].*|\\s*)|sep=.|\\s*");
+
+  /** Under the header, the USGS's RDB tables give each column's width and type. */
+  private static final Pattern RDB_FORMAT = Pattern.compile("\\d+[sndSND]");
+
+  private static final Pattern RULE = Pattern.compile(":?[-=+]{2,}:?");
+  private static final Pattern UNIT = Pattern.compile("-+|\\[.*]|\\(.*\\)");
+
+  /** Finds the delimiter and the header, and refuses if the file leaves either in doubt. */
+  static Layout find(InputFile file) throws IOException {
+    Integer given = file.options().skipLines;
+    int skipped = given == null ? leadingComments(file) : given;
+    try {
+      return find(file, skipped, false);
+    } catch (BadFileException noHeader) {
+      // NumPy writes the header as a comment.
+      try {
+        Layout table = find(file, given == null ? Math.max(0, skipped - 1) : skipped, true);
+        if (file.options().header && table.titles.size() > 1 && table.fit() == table.lines.size()) {
+          return table;
+        }
+      } catch (BadFileException e) {
+        noHeader.addSuppressed(e);
+      }
+      throw noHeader;
+    }
+  }
+
+  private static Layout find(InputFile file, int skipped, boolean commented) throws IOException {
+    ImportOptions options = file.options();
+    Quotes quotes = Objects.requireNonNullElse(options.quotes, Quotes.DOUBLE);
+    List<Layout> tables = new ArrayList<>();
+    for (char delimiter : options.delimiter == null ? DELIMITERS : List.of(options.delimiter)) {
+      tables.add(under(new Dialect(delimiter, quotes, skipped, commented), file));
+    }
+    Comparator<Layout> likelihood =
+        Comparator.comparing((Layout table) -> table.problem() == null)
+            .thenComparing(table -> table.titles.size() > 1)
+            .thenComparing(Layout::fit);
+    Layout best = Collections.max(tables, likelihood);
+    if (options.delimiter == null) {
+      for (Layout other : tables) {
+        if (other.titles.size() > 1 && likelihood.compare(best, other) == 0) {
+          best = best.orRival(other);
+        }
+      }
+      best = best.orSpaces(under(new Dialect(' ', quotes, skipped, commented), file));
+    }
+    best.check();
+    return best;
+  }
+
+  long line() {
+    return lines.isEmpty() ? dialect.skipped() + 1 : lines.get(start).number();
+  }
+
+  /** The line under the header if it only describes or underlines the columns, or else null. */
+  @Nullable List<String> formatRow() {
+    List<String> cells = rows().isEmpty() ? List.of() : rows().getFirst().cells();
+    boolean format =
+        file.options().header
+            && cells.size() == titles.size()
+            && (isRdb() || cells.stream().allMatch(RULE.asMatchPredicate()));
+    return format ? cells : null;
+  }
+
+  boolean isRdb() {
+    return dialect.delimiter() == '\t'
+        && titles.size() > 1
+        && file.options().header
+        && !rows().isEmpty()
+        && rows().getFirst().cells().stream().allMatch(RDB_FORMAT.asMatchPredicate());
+  }
+
+  /** The first lines of data. */
+  List<Line> rows() {
+    return lines.subList(
+        Math.min(lines.size(), file.options().header ? start + 1 : start), lines.size());
+  }
+
+  /** Whether a line has a cell for each column, or shows by its alignment that it ends early. */
+  boolean fits(Line line) {
+    return line.cells().size() >= Cells.width(titles)
+        ? Cells.width(line.cells()) <= titles.size()
+        : line.endsUnder(lines.get(start));
+  }
+
+  private long fit() {
+    return lines.stream().skip(start).filter(this::fits).count();
+  }
+
+  /** Two delimiters fit equally well. Tabs are never part of a cell, and decimal commas often. */
+  private Layout orRival(Layout other) {
+    if (other.dialect.equals(dialect) || dialect.delimiter() == '\t' || problem() != null) {
+      return this;
+    }
+    if (dialect.delimiter() == ','
+        && other.cells().filter(cell -> cell.contains(",")).allMatch(Numerals::isNumeric)) {
+      return other;
+    }
+    throw file.error(
+        line(),
+        "%s may be split at '%c' or at '%c'; pass --delimiter"
+            .formatted(text(lines.get(start)), dialect.delimiter(), other.dialect.delimiter()));
+  }
+
+  /** Ids may hold spaces, so those part columns only if nothing else does, or between numbers. */
+  private Layout orSpaces(Layout spaces) {
+    if (spaces.titles.size() < 2 || spaces.problem() != null) {
+      return this;
+    }
+    boolean numbers =
+        spaces.cells().allMatch(cell -> Numerals.isNumeric(cell) || Numerals.isGap(cell));
+    if (problem() != null || (numbers && !spaces.rows().isEmpty())) {
+      return spaces;
+    }
+    boolean numbered =
+        spaces.rows().stream().allMatch(row -> Numerals.isDigits(row.cells().getFirst()));
+    if (titles.size() == 1 && (numbered || spaces.fit() == spaces.lines.size() - spaces.start)) {
+      throw file.error(
+          line(),
+          "%s may be one cell or several; pass --delimiter space to split it, or --delimiter , to keep it whole"
+              .formatted(quote(lines.get(start).cells().getFirst())));
+    }
+    return this;
+  }
+
+  private Stream<String> cells() {
+    return rows().stream().flatMap(row -> row.cells().stream());
+  }
+
+  private String text(Line line) {
+    return quote(String.join(String.valueOf(dialect.delimiter()), line.cells()));
+  }
+
+  private @Nullable String problem() {
+    try {
+      titles.forEach(Names::checkUnicode);
+      Header.parse(titles, file);
+      return null;
+    } catch (BadValue e) {
+      return e.cause();
+    }
+  }
+
+  private void check() throws IOException {
+    if (lines.isEmpty()) {
+      try (var cells = new Cells(file, dialect)) {
+        cells.next(); // Names the fault, if one ended the sample.
+      }
+      throw file.error(line(), "no table begins here");
+    }
+    String problem = problem();
+    if (problem != null) {
+      throw file.error(line(), problem);
+    }
+    if (!file.options().header) {
+      return;
+    }
+    if (file.options().skipLines == null) {
+      checkHeader();
+    }
+    List<Line> rows = rows();
+    if (rows.size() > 1 && formatRow() == null && isUnits(rows.get(0)) && !isUnits(rows.get(1))) {
+      throw file.error(
+          rows.getFirst().number(),
+          "this looks like a row of units; remove it, or move it down if it is data");
+    }
+  }
+
+  private void checkHeader() {
+    for (Line above : lines.subList(0, start)) {
+      int width = Cells.width(above.cells());
+      boolean title = width == 1 && above.cells().getFirst().contains(" ");
+      if (width == Cells.width(titles) && !title) {
+        throw file.error(
+            above.number(),
+            "%s stands above the header, and may be a row; move it down, or pass --skip-lines %d"
+                .formatted(text(above), line() - 1));
+      }
+    }
+    if (Header.isChosenByNumber(file)
+        && resemblesRows()
+        && IntStream.range(0, titles.size()).noneMatch(this::namesNumbers)) {
+      throw file.error(
+          line(),
+          "%s looks like data; pass --no-header if it is, or --skip-lines %d if it is the header"
+              .formatted(text(lines.get(start)), line() - 1));
+    }
+  }
+
+  /** Whether a title is a number, or differs from a cell below only in its digits. */
+  private boolean resemblesRows() {
+    Set<String> below =
+        rows().stream()
+            .filter(row -> !row.cells().equals(titles))
+            .flatMap(row -> row.cells().stream())
+            .map(Layout::withoutDigits)
+            .collect(Collectors.toSet());
+    return titles.stream()
+        .filter(title -> !title.isEmpty())
+        .anyMatch(title -> Numerals.isNumeric(title) || below.contains(withoutDigits(title)));
+  }
+
+  /** Whether a word stands above a column of numbers. */
+  private boolean namesNumbers(int column) {
+    String title = titles.get(column);
+    return title.matches("\\p{L}\\D+")
+        && !title.equals(ROOT)
+        && Numerals.shape(title) == Shape.TEXT
+        && !rows().isEmpty()
+        && rows().stream()
+            .allMatch(row -> Numerals.isNumeric(Iterables.get(row.cells(), column, "")));
+  }
+
+  private static String withoutDigits(String cell) {
+    return cell.replaceAll("\\d+", "0");
+  }
+
+  private static boolean isUnits(Line row) {
+    List<String> filled = row.cells().stream().filter(cell -> !cell.isEmpty()).toList();
+    return UNIT.matcher(filled.getFirst()).matches()
+        && filled.stream().noneMatch(Numerals::isNumeric);
+  }
+
+  private static Layout under(Dialect dialect, InputFile file) throws IOException {
+    List<Line> lines = new ArrayList<>();
+    boolean sound = sample(file, dialect, lines);
+    Layout table = among(lines, dialect, file);
+    if (file.options().quotes != null || (sound && !table.isRdb())) {
+      return table;
+    }
+    Dialect other = dialect.with(table.isRdb() ? Quotes.NONE : Quotes.BACKSLASH);
+    List<Line> again = new ArrayList<>();
+    return sample(file, other, again) ? among(again, other, file) : table;
+  }
+
+  /**
+   * The header is the line that names the columns that the import needs. Where they have only
+   * numbers, any line would do, so the table begins at the first that is not clearly a title.
+   */
+  private static Layout among(List<Line> lines, Dialect dialect, InputFile file) {
+    List<Layout> tables = new ArrayList<>();
+    for (int i = 0; i < lines.size(); i++) {
+      List<String> cells = lines.get(i).cells();
+      tables.add(
+          new Layout(
+              file,
+              dialect,
+              lines,
+              i,
+              file.options().header ? cells : Header.numbers(cells.size())));
+    }
+    if (tables.isEmpty() || file.options().skipLines != null) {
+      return Iterables.getFirst(tables, new Layout(file, dialect, lines, 0, List.of()));
+    }
+    boolean named = file.options().header && !Header.isChosenByNumber(file);
+    return tables.stream()
+        .filter(table -> named && table.problem() == null)
+        .max(Comparator.comparing(Layout::fit))
+        .or(() -> tables.stream().filter(table -> !table.beginsWithTitle()).findFirst())
+        .orElse(tables.getFirst());
+  }
+
+  private boolean beginsWithTitle() {
+    List<String> cells = lines.get(start).cells();
+    List<String> later = lines.getLast().cells();
+    String first = cells.getFirst();
+    if (Cells.width(cells) > 1 || later.size() == 1 || Numerals.isNumeric(first)) {
+      return false;
+    }
+    // Without a header, it may be a row whose other cells are empty.
+    boolean words = first.contains(" ") || withoutDigits(first).equals(first);
+    return file.options().header
+        || (words && Numerals.isNumeric(later.getFirst()))
+        || (cells.size() == 1 && first.contains(" "));
+  }
+
+  /** Comments are not parsed, since their quotes need not be in pairs. */
+  private static int leadingComments(InputFile file) throws IOException {
+    try (Stream<String> text = file.text().lines()) {
+      return (int) text.takeWhile(COMMENT.asMatchPredicate()).count();
+    }
+  }
+
+  /** Adds the first lines, and returns whether their quotes are in order. */
+  private static boolean sample(InputFile file, Dialect dialect, List<Line> lines)
+      throws IOException {
+    try (var cells = new Cells(file, dialect)) {
+      for (Line next; lines.size() < LINES_SAMPLED && (next = cells.next()) != null; ) {
+        lines.add(next);
+      }
+      return true;
+    } catch (BadFileException e) {
+      return false; // Under the wrong delimiter quotes seem misplaced. A real fault comes up again.
+    }
+  }
+}

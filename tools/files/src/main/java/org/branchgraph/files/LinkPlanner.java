@@ -1,0 +1,309 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.PeekingIterator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import org.branchgraph.api.Edit;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.ImportOptions.Existing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pairs one range of the files' links with those on the branch, and plans their edits. A row with a
+ * key means the link with that key. A row without one means the link of its type between its ends,
+ * whatever key and props that has.
+ */
+final class LinkPlanner {
+  /** Of one source's links, how many are remembered to find a key whose target has changed. */
+  private static final int KEYS_MAX = 10_000;
+
+  private record Listed(Fact fact, Link link) {}
+
+  /** A link on the branch. It is trimmed if it has lost props that were copies of its entity's. */
+  private record Stored(Fact fact, Link link, boolean trimmed) {}
+
+  private final Plan plan;
+  private final Staging staging;
+  private final Existing existing;
+
+  // Between the present ends: the stored links that no row has claimed yet, and the keys in use.
+  private final Map<String, Stored> unclaimed = new TreeMap<>(LinkKeys.ORDER);
+  private final Set<String> keys = new HashSet<>();
+  private int parallels;
+
+  // Of the present source and type, by key: the new links, and those that they may correct.
+  private final Map<String, Fact> added = new LinkedHashMap<>();
+  private final Map<String, Link> doubtful = new LinkedHashMap<>();
+  private boolean removedAny;
+  private @Nullable Fact corrected;
+  private @Nullable Link unlisted;
+
+  LinkPlanner(Plan plan) {
+    this.plan = plan;
+    this.staging = plan.staging;
+    this.existing = staging.options.existing;
+  }
+
+  void run(PeekingIterator<Fact> facts) {
+    while (facts.hasNext()) {
+      String ends = facts.peek().name();
+      List<Listed> rows = new ArrayList<>();
+      Link link;
+      do {
+        link = take(facts.next(), rows);
+      } while (facts.hasNext() && facts.peek().name().equals(ends));
+      pair(rows);
+      unclaimed.values().forEach(this::planUnlisted);
+      unclaimed.clear();
+      keys.clear();
+      parallels = 0;
+      if (!facts.hasNext() || !facts.peek().name().startsWith(Fact.sourceAndType(link))) {
+        findRivals();
+      }
+    }
+  }
+
+  private Link take(Fact fact, List<Listed> rows) {
+    org.branchgraph.api.Link encoded = fact.link();
+    Link link = Link.of(encoded);
+    if (fact.number() < 0) {
+      keys.add(link.key());
+      unclaimed.merge(
+          link.key(),
+          new Stored(fact, link, link.props().size() < encoded.getPropsCount()),
+          (a, b) -> a.trimmed || (!b.trimmed && a.fact.tag().compareTo(b.fact.tag()) > 0) ? a : b);
+    } else if (plan.outline.isLinkKept(fact.number())) {
+      rows.add(new Listed(fact, link));
+    } else {
+      plan.skipped.increment();
+    }
+    return link;
+  }
+
+  private void pair(List<Listed> rows) {
+    List<Listed> open = new ArrayList<>();
+    Map<Object, Link> seen = new HashMap<>();
+    for (Listed row : rows) {
+      Link link = row.link;
+      boolean keyless = row.fact.tag() == Tag.KEYLESS;
+      // Equal rows of a table of links are parallel links. A reach's repeated row is the same
+      // reach.
+      boolean once = !keyless || staging.sheet(row.fact).file.kind() == Kind.BOTH;
+      Link earlier = once ? seen.putIfAbsent(keyless ? link.props() : link.key(), link) : null;
+      if (earlier == null) {
+        plan.links.increment();
+        Stored old = keyless ? null : unclaimed.remove(link.key());
+        if (old != null) {
+          planUpdate(row, old);
+        } else {
+          open.add(row);
+        }
+        keys.add(link.key());
+      } else if (!earlier.equals(link)) {
+        plan.refusals.offer(
+            row.fact,
+            "an earlier row has the same link with the key %s and other props; change a key"
+                .formatted(quote(link.key())));
+      }
+    }
+    if (!unclaimed.isEmpty()) {
+      open = adopt(open, old -> staging.hasMadeKey(old.link));
+      open = adopt(open, old -> !LinkKeys.attaches(old.link));
+    }
+    open.forEach(this::planNew);
+  }
+
+  /**
+   * Gives rows some of the unclaimed links: first those that agree with them, so that the order of
+   * parallel rows does not matter, and then the rest in order. Returns the rows that got none.
+   */
+  private List<Listed> adopt(List<Listed> rows, Predicate<Stored> wanted) {
+    List<Stored> links = unclaimed.values().stream().filter(wanted).toList();
+    Map<Set<String>, Map<Object, Deque<Stored>>> byColumns = new HashMap<>();
+    List<Listed> disagreeing = new ArrayList<>();
+    List<Listed> fullestFirst = new ArrayList<>(rows);
+    fullestFirst.sort(Comparator.comparingInt(row -> -row.link.props().size()));
+    for (Listed row : fullestFirst) {
+      Set<String> columns = row.link.props().keySet();
+      var byValues =
+          byColumns.computeIfAbsent(
+              columns,
+              _ ->
+                  links.stream()
+                      .collect(
+                          groupingBy(
+                              old -> values(old.link, columns), toCollection(ArrayDeque::new))));
+      if (!claim(row, byValues.getOrDefault(values(row.link, columns), new ArrayDeque<>()))) {
+        disagreeing.add(row);
+      }
+    }
+    disagreeing.sort(Comparator.comparing(Listed::fact, Fact.IN_FILE_ORDER));
+    Deque<Stored> rest = new ArrayDeque<>(links);
+    List<Listed> left = new ArrayList<>();
+    for (Listed row : disagreeing) {
+      boolean adds = existing == Existing.ADD && staging.sheet(row.fact).file.kind() == Kind.LINKS;
+      if (adds || !claim(row, rest)) {
+        left.add(row);
+      }
+    }
+    return left;
+  }
+
+  /** A row with a key of its own takes only a link whose key an import made, and renames it. */
+  private boolean claim(Listed row, Deque<Stored> links) {
+    boolean keyless = row.fact.tag() == Tag.KEYLESS;
+    if (row.fact.tag() == Tag.KEYED && !existing.replaces()) {
+      return false;
+    }
+    for (Stored old; (old = links.peek()) != null && (keyless || staging.hasMadeKey(old.link)); ) {
+      if (unclaimed.remove(links.remove().link.key()) != null) {
+        planUpdate(row, old);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Equal for 1 and 1.0. */
+  private static Object values(Link link, Set<String> columns) {
+    return Map.copyOf(
+        Maps.transformValues(Maps.filterKeys(link.props(), columns::contains), Held.INTEGERS::fit));
+  }
+
+  private void planUpdate(Listed row, Stored old) {
+    plan.overlaps = true;
+    Sheet sheet = staging.sheet(row.fact);
+    Map<String, Object> before = old.link.props();
+    // Under another key, it is an earlier release's link, with copies of the entity's props.
+    boolean copied = row.fact.tag() == Tag.KEYED_BY_ID && !row.link.key().equals(old.link.key());
+    Predicate<String> cleared =
+        name ->
+            (existing.replaces() && sheet.links.covers(name))
+                || (copied && sheet.entities.covers(name));
+    Map<String, Object> props =
+        Edits.updated(before, row.link.props(), sheet.links::isOpen, cleared);
+    boolean keyless = row.fact.tag() == Tag.KEYLESS;
+    if (keyless
+        && existing == Existing.ASK
+        && sheet.file.kind() == Kind.LINKS
+        && !props.entrySet().containsAll(before.entrySet())) {
+      plan.refusals.offer(row.fact, mayCorrect(old.link));
+    }
+    boolean changes = old.trimmed || !props.equals(before);
+    if (changes) {
+      corrected = row.fact;
+    } else {
+      plan.restates = true;
+    }
+    String key = keyless ? old.link.key() : row.link.key();
+    if (keyless && changes && !LinkKeys.isCounted(key) && staging.hasMadeKey(old.link)) {
+      key = freeKey(); // A hash of other props would no longer show that it was imported.
+    }
+    Edit link = Edits.link(Edits.with(old.link, key, props));
+    if (!key.equals(old.link.key())) {
+      plan.linkChanges.add(Fact.of(Fact.place(old.link), Edits.unlink(old.link), link));
+    } else if (changes) {
+      plan.linkChanges.add(Fact.of(Fact.place(old.link), link));
+    }
+  }
+
+  private void planNew(Listed row) {
+    Link link = row.link;
+    if (row.fact.tag() == Tag.KEYLESS) {
+      link = Edits.with(link, freeKey(), link.props());
+    }
+    plan.newLinks.add(Fact.of(Fact.place(link), Edits.link(link)));
+    if (added.size() < KEYS_MAX) {
+      added.merge(
+          row.fact.tag() == Tag.KEYED ? link.key() : "",
+          row.fact,
+          BinaryOperator.minBy(Fact.IN_FILE_ORDER));
+    }
+  }
+
+  private void planUnlisted(Stored old) {
+    Link link = old.link;
+    switch (old.fact.tag()) {
+      case GOES, UNLISTED -> {
+        unlisted = old.fact.tag() == Tag.UNLISTED ? link : unlisted;
+        plan.linkChanges.add(Fact.of(Fact.place(link), Edits.unlink(link)));
+        plan.removed.add(LinkKeys.attaches(link) ? 0 : 1);
+        removedAny = true;
+      }
+      case BLOCKS ->
+          throw staging.error(
+              "%s is no longer in the files, but %s still links to it; remove that link first"
+                  .formatted(quote(link.target()), quote(link.source())));
+      case DOUBTFUL -> {
+        boolean made = staging.hasMadeKey(link);
+        if (made) {
+          plan.unlisted.offer(old.fact, "that " + ends(link));
+        }
+        if (doubtful.size() < KEYS_MAX) {
+          doubtful.putIfAbsent(made ? "" : link.key(), link);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** A river's row that has replaced its own link corrects no other. */
+  private void findRivals() {
+    doubtful.forEach(
+        (key, old) -> {
+          if (!key.isEmpty() && added.containsKey(key)) {
+            plan.refusals.offer(requireNonNull(added.get(key)), mayCorrect(old));
+          } else if (key.isEmpty() && !removedAny) {
+            added.values().forEach(row -> plan.rivals.offer(row, mayCorrect(old)));
+          }
+        });
+    if (corrected != null && unlisted != null && added.isEmpty()) {
+      plan.partial.offer(
+          corrected,
+          ("the files have only rows that changed, so the link %s may be left out because it is right;"
+                  + " pass --update to keep it, or list the unchanged links too")
+              .formatted(ends(unlisted)));
+    }
+    corrected = null;
+    unlisted = null;
+    added.clear();
+    doubtful.clear();
+    removedAny = false;
+  }
+
+  private String freeKey() {
+    String key;
+    do {
+      key = LinkKeys.counted(parallels++);
+    } while (keys.contains(key));
+    return key;
+  }
+
+  private static String mayCorrect(Link old) {
+    return ("this link may correct the link %s that is on the branch, or be another;"
+            + " pass --replace if the files have all of that source's links, --update to change only those that they list, or --add to keep both")
+        .formatted(ends(old));
+  }
+
+  private static String ends(Link link) {
+    return "from %s to %s".formatted(quote(link.source()), quote(link.target()));
+  }
+}

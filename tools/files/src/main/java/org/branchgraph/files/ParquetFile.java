@@ -1,0 +1,205 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNull;
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqList;
+import dev.hardwood.row.PqMap;
+import dev.hardwood.row.PqStruct;
+import dev.hardwood.row.StructAccessor;
+import dev.hardwood.schema.SchemaNode;
+import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.temporal.Temporal;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.logging.Logger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads Parquet. A row's number stands for its line. */
+final class ParquetFile implements Table {
+  /** Where pandas keeps a data frame's index that has no name. */
+  private static final String PANDAS_INDEX = "__index_level_0__";
+
+  /** The library announces itself on standard error. A logger keeps its level only while held. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(java.util.logging.Level.WARNING);
+  }
+
+  private final InputFile file;
+  private ArrowDurations durations = new ArrowDurations(Map.of());
+
+  /** An index of evenly spaced integers, which pandas keeps in no column. It may hold the ids. */
+  private Map<?, ?> range = Map.of();
+
+  ParquetFile(InputFile file) {
+    this.file = file;
+  }
+
+  @Override
+  public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
+    try (var parquet =
+            guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(file.path())));
+        RowReader reader = guarded(parquet::rowReader)) {
+      GroupNode root = parquet.getFileSchema().getRootNode();
+      Header header = guarded(() -> header(parquet));
+      header.notes().forEach(notes);
+      for (long line = 1; guarded(reader::hasNext); line++) {
+        List<@Nullable Object> values =
+            guarded(
+                () -> {
+                  reader.next();
+                  return new Trees.Fields(struct(root, reader), file).values;
+                });
+        if (!range.isEmpty()) {
+          values.add(bound("start") + (line - 1) * bound("step"));
+        }
+        rows.accept(header.row(line, values));
+      }
+    }
+  }
+
+  /** The library has no exception of its own for a damaged file. */
+  private <T> T guarded(Callable<T> reading) {
+    try {
+      return reading.call();
+    } catch (BadValue e) {
+      throw new BadFileException(file.path(), e.cause());
+    } catch (Exception e) {
+      throw new BadFileException(
+          file.path(),
+          "cannot read it as Parquet (%s); write it again, uncompressed or with Snappy, gzip or Zstandard"
+              .formatted(e.getMessage()));
+    }
+  }
+
+  private Header header(ParquetFileReader parquet) throws IOException {
+    Map<String, String> metadata = parquet.getFileMetaData().keyValueMetadata();
+    durations = new ArrowDurations(metadata);
+    GroupNode root = parquet.getFileSchema().getRootNode();
+    List<String> titles = new Trees.Fields(struct(root, null), file).names;
+    if (JsonValues.parse(metadata.getOrDefault("pandas", "{}")) instanceof Map<?, ?> pandas
+        && pandas.get("index_columns") instanceof List<?> indexes
+        && Iterables.getFirst(indexes, null) instanceof Map<?, ?> index) {
+      addRange(index, titles, parquet.getFileMetaData().numRows());
+    }
+    Header header = Header.parse(titles, file);
+    if (root.children().stream().anyMatch(ParquetFile::holdsRowNumbers)) {
+      header.leaveOutRowNumbers(titles.indexOf(PANDAS_INDEX));
+    }
+    return header.withPropNames();
+  }
+
+  /** A tool that filters or cuts up a file may copy the metadata, which then fits no longer. */
+  private void addRange(Map<?, ?> index, List<String> titles, long rows) {
+    String name = Objects.toString(index.get("name"), PANDAS_INDEX);
+    if (titles.contains(name) || (name.equals(PANDAS_INDEX) && !file.options().namesColumn(name))) {
+      return;
+    }
+    range = index;
+    titles.add(name);
+    long size = Math.max(0, Math.ceilDiv(bound("stop") - bound("start"), bound("step")));
+    if (size != rows && !file.options().ignoredColumns.contains(name)) {
+      throw new BadValue(
+          "the index %s is for %d rows, and the file has %d; write it as a column, or pass --ignore-column",
+          quote(name), size, rows);
+    }
+  }
+
+  private long bound(String name) {
+    return (Long) requireNonNull(range.get(name));
+  }
+
+  private static boolean holdsRowNumbers(SchemaNode field) {
+    return field.name().equals(PANDAS_INDEX)
+        && field instanceof PrimitiveNode leaf
+        && leaf.type() == PhysicalType.INT64
+        && !(leaf.logicalType() instanceof LogicalType.TimestampType);
+  }
+
+  /** One that is null still has its fields, so that all rows have the same columns. */
+  private Map<String, @Nullable Object> struct(GroupNode schema, @Nullable StructAccessor struct) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    for (SchemaNode field : schema.children()) {
+      int index = fields.size();
+      Object cell = struct == null || struct.isNull(index) ? null : struct.getValue(index);
+      Object value =
+          field instanceof GroupNode group && group.isStruct()
+              ? struct(group, (StructAccessor) cell)
+              : tree(field, cell, () -> requireNonNull(struct).getRawValue(index));
+      boolean nested =
+          cell instanceof PqMap
+              || (cell instanceof PqList
+                  && ((GroupNode) field).getListElement() instanceof GroupNode);
+      fields.put(field.name(), nested ? new JsonValues.Nested(value) : value);
+      if (fields.size() == index) {
+        throw new BadValue("the column %s comes twice; rename one", quote(field.name()));
+      }
+    }
+    return fields;
+  }
+
+  /** Dates, times and durations become ISO 8601 text. */
+  private @Nullable Object tree(SchemaNode field, @Nullable Object cell, Supplier<Object> raw) {
+    return switch (cell) {
+      case null -> null;
+      case PqList items ->
+          IntStream.range(0, items.size())
+              .<@Nullable Object>mapToObj(
+                  i ->
+                      tree(
+                          ((GroupNode) field).getListElement(),
+                          items.get(i),
+                          () -> items.getRaw(i)))
+              .toList();
+      case PqMap map -> map((GroupNode) field, map);
+      case PqStruct struct -> struct((GroupNode) field, struct);
+      case Boolean _, Float _, Double _, BigDecimal _ -> cell;
+      case Number integer -> integer((PrimitiveNode) field, integer.longValue());
+      case String text when text.contains("\uFFFD") && raw.get() instanceof byte[] bytes ->
+          Trees.text(ByteString.copyFrom(bytes));
+      case String _, Temporal _, UUID _ -> cell.toString();
+      case byte[] bytes ->
+          ((PrimitiveNode) field).type() == PhysicalType.BYTE_ARRAY
+              ? ByteString.copyFrom(bytes)
+              : bytes;
+      default -> new BadValue("there is a value that no prop can hold; pass --ignore-column");
+    };
+  }
+
+  private Map<String, @Nullable Object> map(GroupNode schema, PqMap map) {
+    Map<String, @Nullable Object> object = new HashMap<>();
+    for (PqMap.Entry entry : map.getEntries()) {
+      Object key = tree(schema.getMapKey(), entry.getKey(), entry::getRawKey);
+      object.put(
+          key instanceof String text ? text : JsonValues.format(key),
+          tree(schema.getMapValue(), entry.getValue(), entry::getRawValue));
+    }
+    return object;
+  }
+
+  private Object integer(PrimitiveNode leaf, long bits) {
+    if (bits < 0 && leaf.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
+      return BigDecimal.valueOf(bits).add(BigDecimal.TWO.pow(type.bitWidth()));
+    }
+    return durations.withUnit(leaf.columnIndex(), bits);
+  }
+}

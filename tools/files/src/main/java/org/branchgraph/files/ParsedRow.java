@@ -1,0 +1,183 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static org.branchgraph.files.BadValue.quote;
+import static org.branchgraph.files.Graph.ROOT;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Row.Cell;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a row's cells their meaning. It is the one conversion for every format. */
+final class ParsedRow {
+  private static final Pattern LIST_SEPARATOR = Pattern.compile("(?<!\\\\);");
+  private static final int CONTENT_BYTES_MAX = 16 << 20;
+
+  String id = "";
+  final List<String> sources = new ArrayList<>();
+  final List<String> targets = new ArrayList<>();
+
+  @Nullable String key;
+
+  private final Sheet sheet;
+  private final Row row;
+  private final Nulls nulls;
+  private final ImportOptions options;
+  private final Set<String> onBranch;
+  private final Map<String, Object> entityProps = new LinkedHashMap<>();
+  private final Map<String, Object> linkProps = new LinkedHashMap<>();
+  private @Nullable String type;
+  private @Nullable String linkType;
+
+  /** Reads a row, given those of its {@link #doubtfulIds} that the branch has. */
+  ParsedRow(Sheet sheet, Row row, Set<String> onBranch) {
+    this.sheet = sheet;
+    this.row = row;
+    this.nulls = sheet.file.nulls();
+    this.options = sheet.file.options();
+    this.onBranch = onBranch;
+    for (Cell cell : row.cells) {
+      if (cell.value() != null) {
+        read(cell, cell.value());
+      }
+    }
+  }
+
+  /** The spellings that the row's ids may have on the branch, where there is more than one. */
+  static Stream<String> doubtfulIds(Row row) {
+    return row.cells.stream()
+        .filter(
+            cell ->
+                cell.column().holdsIds()
+                    && cell.spelling() instanceof String text
+                    && !IdSpelling.isPlain(text))
+        .flatMap(IdSpelling::candidates);
+  }
+
+  Entity entity() {
+    if (id.isEmpty()) {
+      throw new BadValue("the id is empty; fill it in, or remove the row");
+    }
+    if (row.content.size() > CONTENT_BYTES_MAX) {
+      throw new BadValue("the content of %s is over the limit of 16 MiB", quote(id));
+    }
+    boolean kept = row.kept || (options.attach && !id.equals(ROOT));
+    return new Entity(id, requireNonNullElse(type, options.type), entityProps, row.content, kept);
+  }
+
+  /** Its key is empty unless the row gives one. */
+  Link link(String source, String target) {
+    String named = requireNonNullElse(linkType, options.defaultLinkType());
+    return new Link(source, named, target, requireNonNullElse(key, ""), linkProps);
+  }
+
+  private void read(Cell cell, Object value) {
+    Column column = cell.column();
+    if (column.isProp() && !nulls.isProp(value)) {
+      setProp(column, prop(cell, value));
+    }
+    if (value instanceof Double real && real.isNaN()) {
+      return;
+    }
+    switch (column.entity) {
+      case ID -> readId(column, identity(cell, value));
+      case TYPE -> type = nulls.isProp(value) ? type : name(value);
+      case LABEL -> type = Names.labels(requireNonNullElse(type, ""), name(value));
+      default -> {}
+    }
+    switch (column.link) {
+      case SOURCE -> readEnds(cell, value, sources);
+      case TARGET -> readEnds(cell, value, targets);
+      case KEY -> key = identity(cell, value);
+      case TYPE -> linkType = nulls.isProp(value) ? linkType : name(value);
+      case LABEL -> linkType = Names.labels(requireNonNullElse(linkType, ""), name(value));
+      default -> {}
+    }
+  }
+
+  private void readId(Column column, String text) {
+    id = text.isEmpty() ? "" : Names.checked(column.space + text);
+    if (!column.label.isEmpty()) {
+      type = Names.labels(column.label, requireNonNullElse(type, ""));
+    }
+    if (column.keepsId) {
+      setProp(column, requireNonNullElse(column.type, CellType.TEXT).parse(text, null));
+    }
+  }
+
+  /** A list stands for a link to each of its items. */
+  private void readEnds(Cell cell, Object value, List<String> ends) {
+    for (Object end : value instanceof List<?> list ? list : List.of(value)) {
+      String text = nulls.isEnd(end.toString()) ? "" : identity(cell, end);
+      if (!text.isEmpty()) {
+        ends.add(Names.checked(cell.column().space + text));
+      }
+    }
+  }
+
+  private String identity(Cell cell, Object value) {
+    Column column = cell.column();
+    String text = cell.spelling();
+    return text == null || column.type == CellType.TEXT || IdSpelling.isPlain(text)
+        ? name(value)
+        : Names.checked(
+            requireNonNull(sheet.spellings.get(column.title))
+                .id(text, id -> column.holdsIds() && onBranch.contains(column.space + id)));
+  }
+
+  /** Data frames turn a column of integers into doubles once it has a gap. */
+  private static String name(Object value) {
+    Object whole = Held.INTEGERS.fit(value);
+    if (whole instanceof String || whole instanceof Long) {
+      return Names.checked(whole.toString());
+    }
+    throw new BadValue(
+        "%s is no id, type or key; use text or a whole number", quote(value.toString()));
+  }
+
+  private @Nullable Object prop(Cell cell, Object value) {
+    Column column = cell.column();
+
+    String text = cell.spelling();
+    try {
+      if (column.isOpen()) {
+        return requireNonNull(sheet.sideOf(column).readings.get(column.name)).read(cell);
+      } else if (text == null) {
+        return column.type == CellType.REAL ? Held.DOUBLES.fit(value) : value;
+      }
+      CellType declared = requireNonNull(column.type);
+      return column.list ? list(declared, text) : declared.parse(text, options.decimalMark);
+    } catch (BadValue e) {
+      throw new BadValue("in column %s, %s", quote(column.name), e.cause());
+    }
+  }
+
+  private List<Object> list(CellType declared, String cell) {
+    return Arrays.stream(LIST_SEPARATOR.split(cell))
+        .filter(item -> declared == CellType.TEXT || !item.isBlank())
+        .map(item -> declared.parse(item.replace("\\;", ";"), options.decimalMark))
+        .toList();
+  }
+
+  private void setProp(Column column, @Nullable Object value) {
+    if (value == null) {
+      return;
+    } else if (column.name.isEmpty()) {
+      throw new BadValue(
+          "a column that holds data has no name; give it one, or pass its number to --rename or --ignore-column");
+    }
+    Names.checkUnicode(value);
+    (column.entity == Role.NONE ? linkProps : entityProps).put(Names.checked(column.name), value);
+  }
+}

@@ -1,0 +1,109 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.ImportOptions.Existing;
+
+/**
+ * The edits that make a branch say what the files say. They follow from the rows and the branch
+ * alone, so a plan that is made after an interrupted one was partly written holds just the rest.
+ */
+final class Plan {
+  final Staging staging;
+  final Outline outline;
+
+  /**
+   * Changes to the links that exist. They go first, as an entity's old props tell which are its
+   * own.
+   */
+  final Sorter linkChanges;
+
+  final Sorter entityEdits;
+  final Sorter newLinks;
+
+  /** The entities of the outline, with their numbers. */
+  final Sorter ids;
+
+  final LongAdder existingEntities = new LongAdder();
+  final LongAdder entities = new LongAdder();
+  final LongAdder links = new LongAdder();
+  final LongAdder skipped = new LongAdder();
+  final LongAdder removed = new LongAdder();
+  final LongAdder deleted = new LongAdder();
+
+  final Earliest refusals = new Earliest();
+  final Earliest missing = new Earliest();
+
+  /** New links that may be meant to correct others of their source. */
+  final Earliest rivals = new Earliest();
+
+  /** The imported links of the files' sources that stay although the files do not list them. */
+  final Earliest unlisted = new Earliest();
+
+  /** Whether any of the files' links is on the branch, which is a sign of a correction. */
+  volatile boolean overlaps;
+
+  /** Whether any of them is there just as the files have it, which is a sign of a whole table. */
+  volatile boolean restates;
+
+  /** Corrected links whose siblings would go, although no row takes their place. */
+  final Earliest partial = new Earliest();
+
+  /**
+   * Compares the files with the branch.
+   *
+   * @param resumed whether the branch may have the files' links because this very import wrote them
+   */
+  Plan(Staging staging, Graph graph, Scratch scratch, Progress progress, boolean resumed) {
+    this.staging = staging;
+    this.linkChanges = new Sorter(scratch);
+    this.entityEdits = new Sorter(scratch);
+    this.newLinks = new Sorter(scratch);
+    this.ids = new Sorter(scratch);
+    this.outline = new Outline(scratch, staging.byId.size(), staging.linkNumbers);
+    if (staging.options.existing == Existing.REPLACE_ALL) {
+      graph.scan(
+          null,
+          entity -> {
+            staging.byId.add(Fact.about(entity.id(), Tag.ON_BRANCH, 0, 0, -1));
+            return true;
+          });
+    }
+    progress.begin("entities compared with the branch", 0);
+    staging.byId.forEachRange(facts -> new EntityPlanner(this, graph, progress).run(facts));
+    refusals.ifAny(this::refuse);
+    if (staging.options.missing == ImportOptions.Missing.REFUSE) {
+      missing.ifAny(
+          (at, lack) ->
+              refuse(
+                  at,
+                  "%s %s (%s missing in all); pass --null if it means no link, or --missing skip, or --missing create"
+                      .formatted(quote(at.name()), lack, Progress.number(missing.count()))));
+    }
+    staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
+    refusals.ifAny(this::refuse);
+    if (overlaps && !resumed) {
+      rivals.ifAny(this::refuse);
+    }
+    if (!restates) {
+      partial.ifAny(this::refuse);
+    }
+    unlisted.ifAny(
+        (_, link) ->
+            progress.note(
+                "links that the files do not list stay, such as %s (%s in all); --replace removes them"
+                    .formatted(link, Progress.number(unlisted.count()))));
+  }
+
+  /** In the order in which they are to be written. */
+  List<Sorter> steps() {
+    return List.of(linkChanges, entityEdits, newLinks);
+  }
+
+  private void refuse(Fact at, String cause) {
+    throw staging.error(at, cause);
+  }
+}

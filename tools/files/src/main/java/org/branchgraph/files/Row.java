@@ -1,0 +1,89 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One row of a file in any format, before its cells are given a meaning. */
+final class Row {
+  enum Form {
+    /** The format has types of its own. */
+    TYPED,
+    BARE,
+    QUOTED
+  }
+
+  /** An empty cell has no value. One that is not typed has a text. */
+  record Cell(Column column, @Nullable Object value, Form form) {
+    /** The text of a cell whose type is open, or else null. */
+    @Nullable String spelling() {
+      return form != Form.TYPED && value instanceof String text ? text : null;
+    }
+  }
+
+  private static final int BYTES_PER_CELL = 64;
+
+  final long line;
+  final List<Cell> cells = new ArrayList<>();
+
+  /** The names of the objects, whose fields are among the cells. */
+  final List<String> objects = new ArrayList<>();
+
+  ByteString content = ByteString.EMPTY;
+  boolean kept;
+
+  private long bytes;
+  private long links = 1;
+
+  Row(long line) {
+    this.line = line;
+  }
+
+  void addTyped(Column column, @Nullable Object tree) {
+    try {
+      add(
+          column,
+          tree == null || column.isIgnored() ? null : Trees.value(tree, column),
+          Form.TYPED);
+    } catch (BadValue e) {
+      throw new BadValue("in %s, %s", quote(column.title), e.cause());
+    }
+  }
+
+  void addText(Column column, String text, boolean quoted) {
+    add(column, text.isEmpty() ? null : text, quoted ? Form.QUOTED : Form.BARE);
+  }
+
+  /** About how much memory it takes. */
+  long bytes() {
+    return bytes + content.size();
+  }
+
+  /** The most links that it can stand for. */
+  long linksMax() {
+    return links;
+  }
+
+  private void add(Column column, @Nullable Object value, Form form) {
+    if (!column.isIgnored()) {
+      cells.add(new Cell(column, value, form));
+      bytes += size(value);
+    }
+    if (column.isEnd() && value instanceof List<?> ends) {
+      links *= Math.max(1, ends.size());
+    }
+  }
+
+  private static long size(@Nullable Object value) {
+    return BYTES_PER_CELL
+        + switch (value) {
+          case String text -> text.length();
+          case ByteString data -> data.size();
+          case List<?> list -> list.stream().mapToLong(Row::size).sum();
+          case null, default -> 0;
+        };
+  }
+}

@@ -1,0 +1,170 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Row.Cell;
+import org.branchgraph.files.Row.Form;
+import org.branchgraph.files.Survey.Reading;
+
+/** An input file, with what a first reading has shown of its columns. */
+final class Sheet {
+  private static final int IDS_SAMPLED = 1_000;
+  private static final int TYPES_SAMPLED = 100;
+
+  /** The file's columns that describe its entities, or those that describe its links. */
+  static final class Side {
+    /** The props' columns, by name. */
+    final Map<String, Column> columns = new HashMap<>();
+
+    /** Of the columns whose type is open. */
+    final Map<String, Survey> surveys = new LinkedHashMap<>();
+
+    /** How to read those, once {@link Typing} has settled it. */
+    final Map<String, Reading> readings = new HashMap<>();
+
+    // Some of the rows' types, and some of their ids or sources.
+    final Set<String> types = new HashSet<>();
+    final Set<String> ids = new LinkedHashSet<>();
+
+    /** The names under which some row has an object, or may have had one. */
+    private final Set<String> objects = new HashSet<>();
+
+    /** Whether the table has a say on the prop, if only by leaving it empty. */
+    boolean covers(String prop) {
+      for (int dot = prop.indexOf('.'); dot >= 0; dot = prop.indexOf('.', dot + 1)) {
+        if (objects.contains(prop.substring(0, dot))) {
+          return true;
+        }
+      }
+      return columns.containsKey(prop) || objects.contains(prop);
+    }
+
+    boolean isOpen(String prop) {
+      return surveys.containsKey(prop) && !requireNonNull(columns.get(prop)).numeric;
+    }
+  }
+
+  final InputFile file;
+  final Table table;
+  final Side entities = new Side();
+  final Side links = new Side();
+
+  /** By their roles for the link: the columns that name its ends, its key and its type. */
+  final Map<Role, Column> linkColumns = new EnumMap<>(Role.class);
+
+  /** By the titles of the columns of ids and keys. */
+  final Map<String, IdSpelling> spellings = new HashMap<>();
+
+  /** Whether an entity may span several rows, as a vertex does in Neptune's format. */
+  boolean spansRows;
+
+  boolean hasQuotes;
+  boolean hasKeys;
+  long firstLine;
+
+  Sheet(InputFile file, Progress progress) throws IOException {
+    this.file = file;
+    this.table = file.open();
+    progress.begin("rows surveyed in " + file.path(), 0);
+    table.read(
+        row -> {
+          firstLine = firstLine == 0 ? row.line : firstLine;
+          row.cells.forEach(cell -> survey(cell, row.line));
+          (file.kind().hasEntities() ? entities : links).objects.addAll(row.objects);
+          progress.add(1);
+        },
+        note -> progress.note(file.path() + ": " + note));
+  }
+
+  Side sideOf(Column column) {
+    return column.entity == Role.NONE ? links : entities;
+  }
+
+  boolean namesLinkTypes() {
+    return linkColumns.containsKey(Role.TYPE) || linkColumns.containsKey(Role.LABEL);
+  }
+
+  /** Whether the row's entity is this end of the row's link. */
+  boolean isOwnEnd(Role end) {
+    Column column = linkColumns.get(end);
+    return column != null && column.entity == Role.ID;
+  }
+
+  /** The entity's prop that names this end of its row's link, or else an empty text. */
+  String propNaming(Role end) {
+    Column column = linkColumns.get(end);
+    return column != null && column.entity == Role.PROP ? column.name : "";
+  }
+
+  /** The prop that names the other end of a link whose one end is the row's entity. */
+  String farEnd() {
+    return joinsOthers() ? "" : propNaming(Role.SOURCE) + propNaming(Role.TARGET);
+  }
+
+  /** Whether a row's entity stands for a link between two others, as a reach between junctions. */
+  boolean joinsOthers() {
+    return file.kind() == Kind.BOTH && !isOwnEnd(Role.SOURCE) && !isOwnEnd(Role.TARGET);
+  }
+
+  private void survey(Cell cell, long line) {
+    Column column = cell.column();
+    String text = cell.spelling();
+    hasKeys |= column.link == Role.KEY && cell.value() != null;
+    hasQuotes |= cell.form() == Form.QUOTED;
+    if (column.isProp()) {
+      surveyProp(cell, line);
+    }
+    if (column.link != Role.NONE && column.link != Role.PROP) {
+      linkColumns.putIfAbsent(column.link, column);
+      sample(links, column.link, cell);
+    }
+    if (column.entity != Role.NONE && column.entity != Role.PROP) {
+      spansRows |= column.entity == Role.ID && column.title.equalsIgnoreCase("~id");
+      sample(entities, column.entity, cell);
+    }
+    if ((column.holdsIds() || column.link == Role.KEY) && text != null) {
+      IdSpelling spelling =
+          spellings.computeIfAbsent(
+              column.title, _ -> new IdSpelling(column, table.hasSemicolons()));
+      if (!(column.isEnd() && file.nulls().isEnd(text))) {
+        spelling.add(text);
+      }
+    }
+  }
+
+  private void surveyProp(Cell cell, long line) {
+    Column column = cell.column();
+    Side side = sideOf(column);
+    side.columns.putIfAbsent(column.name, column);
+    if (cell.value() == null && cell.form() == Form.TYPED) {
+      side.objects.add(column.name);
+    }
+    if (column.isOpen()) {
+      Survey survey = side.surveys.computeIfAbsent(column.name, _ -> new Survey(column));
+      String text = cell.spelling();
+      if (text != null && !file.nulls().isProp(text)) {
+        survey.add(text, cell.form() == Form.QUOTED, file, line);
+      }
+    }
+  }
+
+  private static void sample(Side side, Role role, Cell cell) {
+    if (cell.value() == null) {
+      return;
+    }
+    if ((role == Role.ID || role == Role.SOURCE) && side.ids.size() < IDS_SAMPLED) {
+      IdSpelling.candidates(cell).forEach(side.ids::add);
+    } else if ((role == Role.TYPE || role == Role.LABEL) && side.types.size() < TYPES_SAMPLED) {
+      side.types.add(cell.value().toString());
+    }
+  }
+}

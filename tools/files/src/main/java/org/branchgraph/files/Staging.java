@@ -1,0 +1,225 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+import static org.branchgraph.files.Graph.ROOT;
+
+import com.google.common.base.Throwables;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.ZipException;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Fact.Tag;
+
+/** All the rows of an import, read, checked and sorted on disk, with nothing written yet. */
+final class Staging {
+  private static final int CHUNK_ROWS = 1024;
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CHUNKS_AT_ONCE = 8;
+
+  final ImportOptions options;
+  final List<Sheet> sheets = new ArrayList<>();
+
+  /** The entities' rows, and each end of each link. */
+  final Sorter byId;
+
+  final Sorter byEnds;
+  final Set<String> entityTypes = ConcurrentHashMap.newKeySet();
+  final Set<String> linkTypes = ConcurrentHashMap.newKeySet();
+
+  /** Equal for the same links. */
+  final LongAdder fingerprint = new LongAdder();
+
+  /** The links have numbers below this, in the order of their rows. */
+  long linkNumbers;
+
+  private final boolean hasKeys;
+  private final Graph graph;
+  private final Progress progress;
+
+  private final Deque<CompletableFuture<Void>> chunks = new ArrayDeque<>();
+  private List<Row> rows = new ArrayList<>();
+  private long rowBytes;
+
+  Staging(ImportOptions options, Graph graph, Scratch scratch, Progress progress)
+      throws IOException {
+    this.options = options;
+    this.graph = graph;
+    this.progress = progress;
+    this.byId = new Sorter(scratch);
+    this.byEnds = new Sorter(scratch);
+    Set<String> unseenColumns = options.optionalColumns();
+    for (InputFile file : InputFile.all(options, unseenColumns)) {
+      try {
+        sheets.add(new Sheet(file, progress));
+      } catch (IOException | UncheckedIOException e) {
+        Throwable cause = Throwables.getRootCause(e);
+        if (cause instanceof EOFException || cause instanceof ZipException) {
+          throw new BadFileException(
+              file.path(), "it is cut short or damaged (" + cause.getMessage() + ")");
+        }
+        throw e;
+      }
+    }
+    if (!unseenColumns.isEmpty()) {
+      throw error(
+          "no file has the column %s that an option names"
+              .formatted(quote(unseenColumns.iterator().next())));
+    }
+    hasKeys = sheets.stream().anyMatch(sheet -> sheet.hasKeys || sheet.joinsOthers());
+    Typing.settle(sheets, graph, progress);
+    try {
+      for (int file = 0; file < sheets.size(); file++) {
+        read(file);
+      }
+      awaitChunks(0);
+    } finally {
+      chunks.forEach(chunk -> chunk.exceptionally(_ -> null).join());
+    }
+    checkTypes();
+  }
+
+  Sheet sheet(Fact fact) {
+    return sheets.get(fact.file());
+  }
+
+  BadFileException error(Fact at, String cause) {
+    return sheet(at).file.error(at.line(), cause);
+  }
+
+  BadFileException error(String cause) {
+    return new BadFileException(sheets.getLast().file.path(), cause);
+  }
+
+  /** Whether a link on the branch may have come from files like these. */
+  boolean isImported(Link link) {
+    return !LinkKeys.attaches(link) && (hasKeys || hasMadeKey(link));
+  }
+
+  boolean hasMadeKey(Link link) {
+    return LinkKeys.isCounted(link.key())
+        || LinkKeys.isHashed(
+            link, prop -> sheets.stream().anyMatch(sheet -> sheet.links.covers(prop)));
+  }
+
+  private void read(int file) throws IOException {
+    Sheet sheet = sheets.get(file);
+    if (sheet.file.kind().hasLinks() && !sheet.namesLinkTypes()) {
+      linkTypes.add(options.defaultLinkType()); // Even a table with no links speaks of them.
+    }
+    progress.begin("rows read from " + sheet.file.path(), 0);
+    sheet.table.read(
+        row -> {
+          rows.add(row);
+          rowBytes += row.bytes();
+          if (rows.size() == CHUNK_ROWS || rowBytes >= CHUNK_BYTES) {
+            startChunk(file);
+          }
+        },
+        _ -> {});
+    startChunk(file);
+  }
+
+  private void startChunk(int file) {
+    List<Row> chunk = rows;
+    long firstLink = linkNumbers;
+    if (sheets.get(file).file.kind().hasLinks()) {
+      linkNumbers += chunk.stream().mapToLong(Row::linksMax).sum();
+    }
+    chunks.add(
+        CompletableFuture.runAsync(() -> add(file, chunk, firstLink), Thread::startVirtualThread));
+    awaitChunks(rowBytes > 2L * CHUNK_BYTES ? 0 : CHUNKS_AT_ONCE);
+    rows = new ArrayList<>();
+    rowBytes = 0;
+  }
+
+  /** In their order, so that the first bad row is the one that is named. */
+  private void awaitChunks(int left) {
+    try {
+      while (chunks.size() > left) {
+        chunks.remove().join();
+      }
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void add(int file, List<Row> chunk, long firstLink) {
+    Sheet sheet = sheets.get(file);
+    Set<String> onBranch =
+        graph.entities(chunk.stream().flatMap(ParsedRow::doubtfulIds).distinct().toList()).keySet();
+    long link = firstLink;
+    for (Row row : chunk) {
+      try {
+        var read = new ParsedRow(sheet, row, onBranch);
+        if (sheet.file.kind().hasEntities()) {
+          Entity entity = read.entity();
+          byId.add(Fact.of(entity, file, row.line));
+          if (!entity.id().equals(ROOT)) {
+            entityTypes.add(entity.type());
+          }
+        }
+        addLinks(read, file, row.line, link);
+        link += row.linksMax();
+      } catch (BadValue e) {
+        throw sheet.file.error(row.line, e.cause());
+      }
+    }
+    progress.add(chunk.size());
+  }
+
+  private void addLinks(ParsedRow row, int file, long line, long firstNumber) {
+    if (row.sources.isEmpty() || row.targets.isEmpty()) {
+      // An outlet links to nothing, but is an entity.
+      row.sources.forEach(id -> byId.add(Fact.about(id, Tag.SOURCE, file, line, -1)));
+      row.targets.forEach(id -> byId.add(Fact.about(id, Tag.TARGET, file, line, -1)));
+      return;
+    }
+    boolean joins = row.key == null && sheets.get(file).joinsOthers();
+    Tag tag = joins ? Tag.KEYED_BY_ID : row.key == null ? Tag.KEYLESS : Tag.KEYED;
+    row.key = joins ? row.id : row.key;
+    long number = firstNumber;
+    for (String source : row.sources) {
+      for (String target : row.targets) {
+        Link link = row.link(source, target);
+        Fact fact = Fact.of(link, tag, file, line, number);
+        byEnds.add(fact);
+        byId.add(Fact.about(source, Tag.SOURCE, file, line, number));
+        byId.add(Fact.about(target, Tag.TARGET, file, line, number++));
+        linkTypes.add(link.type());
+        fingerprint.add(HashCommon.murmurHash3((long) fact.name().hashCode()));
+      }
+    }
+  }
+
+  /** Refuses or remarks on options that came to nothing. */
+  private void checkTypes() {
+    if (!options.type.isEmpty() && !entityTypes.isEmpty() && !entityTypes.contains(options.type)) {
+      progress.note(
+          "every row has a type of its own, so none gets --type; --rename type=NAME makes that column a prop");
+    }
+    boolean unused =
+        options.linkType != null && !linkTypes.isEmpty() && !linkTypes.contains(options.linkType);
+    for (Sheet sheet : sheets) {
+      if (unused && options.linkTypeColumn == null && sheet.linkColumns.containsKey(Role.TYPE)) {
+        throw sheet.file.error(
+            sheet.firstLine,
+            ("the column 'type' gives every link another type than --link-type %s; pass"
+                    + " --link-type-column type to follow the column, or --rename type=NAME to make it a prop")
+                .formatted(quote(options.defaultLinkType())));
+      }
+    }
+  }
+}

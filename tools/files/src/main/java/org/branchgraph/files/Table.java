@@ -1,0 +1,15 @@
+package org.branchgraph.files;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** An input file in one of the formats. It gives its cells as they are, as often as it is asked. */
+interface Table {
+  /** Hands over the rows, and notes on how the file was understood. */
+  void read(Consumer<Row> rows, Consumer<String> notes) throws IOException;
+
+  /** Semicolons are a sign of decimal commas. */
+  default boolean hasSemicolons() {
+    return false;
+  }
+}

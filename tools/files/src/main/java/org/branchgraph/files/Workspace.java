@@ -1,0 +1,114 @@
+package org.branchgraph.files;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.branchgraph.api.Edit;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.ConflictException;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Link;
+import org.branchgraph.client.OutcomeUnknownException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.client.UnavailableException;
+import org.branchgraph.pump.Remote;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A branch while an import writes to it.
+ *
+ * <p>Until its links are there, an entity is unreachable, and an import may outlast the retention.
+ * So one transaction stays open throughout: the collector waits for it.
+ */
+final class Workspace implements Graph, AutoCloseable {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private final Branch branch;
+  private final long startStamp;
+  private final Transaction guard;
+
+  Workspace(Branch branch) {
+    this.branch = branch;
+    this.startStamp = branch.latestStamp();
+    this.guard = branch.transactionAfter(Isolation.WEAK, startStamp);
+    guard.snapshot();
+  }
+
+  long startStamp() {
+    return startStamp;
+  }
+
+  /**
+   * Runs a function in a transaction that sees all that came before the import, and the import's
+   * own commits. It rides out failing nodes, so the function must be safe to repeat.
+   */
+  <T> T run(Function<Transaction, T> work) {
+    Instant giveUpAt = Instant.now().plus(Remote.PATIENCE);
+    OutcomeUnknownException unresolved = null;
+    while (true) {
+      try (Transaction transaction = branch.transactionAfter(Isolation.WEAK, startStamp)) {
+        if (unresolved != null) {
+          unresolved.resolve(); // Else it might yet land on top of what a later file sets.
+          unresolved = null;
+        }
+        T result = work.apply(transaction);
+        transaction.commit();
+        return result;
+      } catch (UnavailableException | ConflictException | OutcomeUnknownException e) {
+        unresolved = e instanceof OutcomeUnknownException unknown ? unknown : null;
+        LockSupport.parkNanos(PAUSE.toNanos());
+        if (Instant.now().isAfter(giveUpAt) || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  void commit(List<Edit> edits) {
+    ifAny(edits, transaction -> edits.forEach(transaction::edit));
+  }
+
+  @Override
+  public Map<String, Entity> entities(List<String> ids) {
+    List<Optional<Entity>> found = ids.isEmpty() ? List.of() : run(tx -> tx.getMany(ids, false));
+    return Maps.uniqueIndex(found.stream().flatMap(Optional::stream).iterator(), Entity::id);
+  }
+
+  @Override
+  public void linksFrom(List<String> ids, Consumer<Link> links) {
+    ifAny(ids, transaction -> transaction.forEach(ids, _ -> {}, links));
+  }
+
+  @Override
+  public void linksTo(List<String> ids, Consumer<Link> links) {
+    ifAny(ids, transaction -> ids.forEach(id -> transaction.linksTo(id).forEach(links)));
+  }
+
+  @Override
+  public void scan(@Nullable String type, Predicate<Entity> goOn) {
+    run(transaction -> transaction.scan(type).allMatch(goOn));
+  }
+
+  private void ifAny(List<?> subjects, Consumer<Transaction> work) {
+    if (!subjects.isEmpty()) {
+      run(
+          transaction -> {
+            work.accept(transaction);
+            return true;
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    guard.close();
+  }
+}

@@ -1,0 +1,24 @@
+/**
+ * Import and export of graphs as files, through the public client.
+ *
+ * <p>An {@link org.branchgraph.files.Importer} writes nothing until it has a whole plan:
+ *
+ * <ol>
+ *   <li>Each format is a {@code Table} of raw cells, and a {@code Header} gives each column one
+ *       place.
+ *   <li>A first reading makes a {@code Sheet} of each file. From those and from what the branch
+ *       holds, {@code Typing} settles the columns' types and {@code IdSpelling} the ids.
+ *   <li>In a second reading, {@code ParsedRow} makes entities and links of the rows, which {@code
+ *       Staging} sorts on disk by id and by ends.
+ *   <li>{@code EntityPlanner} and {@code LinkPlanner} compare each with the branch. The {@code
+ *       Plan} holds the edits that make up the difference.
+ *   <li>Those are committed, and an {@code Attacher} links what {@code root} does not reach.
+ * </ol>
+ *
+ * <p>So an interrupted import is finished by running it again, and memory does not grow with the
+ * number of rows.
+ */
+@NullMarked
+package org.branchgraph.files;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,115 @@
+package org.branchgraph.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The fixtures come from write-fixtures.py, which lies beside them. */
+class ParquetTest {
+  private final ImportOptions options = new ImportOptions();
+  @TempDir private Path dir;
+
+  @Test
+  void aRangeIndexIsAColumn() throws IOException {
+    assertThat(read("range-index").shown()).isEqualTo("101{km=1.5} 103{km=2.5}");
+  }
+
+  @Test
+  void bytesThatAreNoTextAreRefused() {
+    assertThatThrownBy(() -> read("bad-id")).hasMessageContainingAll("line 2", "'id'", "UTF-8");
+    assertThatThrownBy(() -> read("bad-list"))
+        .hasMessageContainingAll("line 1", "'names'", "UTF-8");
+  }
+
+  @Test
+  void aColumnOfDecimalsHasOneType() throws IOException {
+    options.nulls = List.of("-9999.9");
+    assertThatThrownBy(() -> read("decimals"))
+        .hasMessageContainingAll("line 2", "'share'", "--text-column");
+    options.numberColumns = List.of("share");
+    assertThat(read("decimals").shown())
+        .isEqualTo("1152921504606846976{share=1.0} 7{share=0.3333333333333333, slope=0.5}");
+    options.textColumns = List.of("share");
+    assertThat(read("decimals").props("7")).containsEntry("share", "0.333333333333333333");
+  }
+
+  @Test
+  void structuresAreFlattenedAndDeeperValuesBecomeJson() throws IOException {
+    Staged staged = read("nested");
+    assertThat(staged.props("a"))
+        .isEqualTo(
+            Map.of(
+                "box.x",
+                1.5,
+                "box.top.y",
+                2L,
+                "line",
+                "[[1,2],[3]]",
+                "gates",
+                "[{\"name\":null,\"no\":1},{\"name\":\"x\",\"no\":2}]",
+                "tags",
+                "{\"k\":\"v\"}"));
+    assertThat(staged.props("b")).isEqualTo(Map.of("line", "[]"));
+    options.ignoredColumns = List.of("box", "line", "gates");
+    assertThat(read("nested").props("a")).containsOnlyKeys("tags");
+  }
+
+  @Test
+  void theFoldersOfAPartitionedDataSetAreColumns() throws IOException {
+    Path first = copy("range-index", "set/type=Reach/huc=01/river=Big%20Run/0.parquet");
+    Path second =
+        copy("decimals", "set/type=Lake/huc=12/river=__HIVE_DEFAULT_PARTITION__/0.parquet");
+    Files.writeString(dir.resolve("set/_SUCCESS"), "done");
+    Files.writeString(first.resolveSibling(".0.parquet.crc"), "crc");
+    options.numberColumns = List.of("share");
+    for (List<Path> named : List.of(List.of(dir.resolve("set")), List.of(first, second))) {
+      options.entities = named;
+      Staged staged = Staged.of(options);
+      assertThat(staged.props("101")).isEqualTo(Map.of("km", 1.5, "huc", "01", "river", "Big Run"));
+      assertThat(staged.props("7")).containsEntry("huc", "12").doesNotContainKey("river");
+      assertThat(staged.entities().values())
+          .extracting(entity -> entity.type())
+          .containsOnly("Reach", "Lake");
+    }
+  }
+
+  @Test
+  void durationsKeepTheirUnits() throws IOException {
+    assertThatThrownBy(() -> read("durations")).hasMessageContainingAll("'month'", "period");
+    options.ignoredColumns = List.of("month");
+    assertThat(read("durations").shown())
+        .isEqualTo(
+            "a{box.n=1, box.wait='PT1H30M', lags=[PT0.001S], exact='PT0.000000001S', count=7}");
+  }
+
+  @Test
+  void aListOfTargetsIsALinkToEach() throws IOException {
+    options.links = List.of(copy("targets", "targets"));
+    options.entities = options.links;
+    options.sourceColumn = "id";
+    options.targetColumn = "toid";
+    assertThat(Staged.of(options).links())
+        .extracting(link -> link.source() + link.target())
+        .containsExactly("ab", "ac", "bc");
+  }
+
+  private Staged read(String fixture) throws IOException {
+    options.entities = List.of(copy(fixture, fixture));
+    return Staged.of(options);
+  }
+
+  private Path copy(String fixture, String name) throws IOException {
+    Path path = dir.resolve(name);
+    Files.createDirectories(path.getParent());
+    try (var in = ParquetTest.class.getResourceAsStream(fixture + ".parquet")) {
+      return Files.write(path, in.readAllBytes());
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package org.branchgraph.pump;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.branchgraph.api.Run;
+
+/**
+ * Chunks as files, named {@code WAVE-STAMP-BRANCH-ID.chunk}. A name only hints at a good order; a
+ * file may be renamed.
+ */
+final class ChunkFiles {
+  private static final String SUFFIX = ".chunk";
+  private static final Pattern ORDER = Pattern.compile("(\\d{3})-(\\d{19})-.*");
+  private static final int NAME_CHARACTERS_MAX = 60;
+
+  private final Path folder;
+
+  ChunkFiles(Path folder) {
+    this.folder = folder;
+  }
+
+  /** The file appears whole and durable, or not at all. */
+  void write(int wave, Pump.Chunk chunk) {
+    Run run = chunk.run();
+    byte[] bytes = chunk.bytes().toByteArray();
+    String branch = run.getName().replaceAll("[^A-Za-z0-9_.-]", "_");
+    String name =
+        "%03d-%019d-%s-%s"
+            .formatted(
+                wave,
+                run.getStops(run.getStopsCount() - 1),
+                branch.substring(0, Math.min(branch.length(), NAME_CHARACTERS_MAX)),
+                UUID.nameUUIDFromBytes(bytes).toString().replace("-", ""));
+    try {
+      Path partial = Files.createTempFile(Files.createDirectories(folder), ".", ".partial");
+      Files.write(partial, bytes, WRITE, SYNC);
+      Files.move(partial, folder.resolve(name + SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel directory = FileChannel.open(folder, READ)) {
+        directory.force(true);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The chunks in the files and folders, grouped so that bases tend to come first. */
+  static List<List<StoredChunk>> inWaves(List<Path> paths) {
+    try {
+      Map<String, List<StoredChunk>> waves = new TreeMap<>();
+      for (Path path : paths) {
+        for (Path file : filesOf(path)) {
+          Matcher order = ORDER.matcher(file.getFileName().toString());
+          String wave = order.matches() ? order.group(1) + order.group(2) : "";
+          waves.computeIfAbsent(wave, unused -> new ArrayList<>()).add(StoredChunk.of(file));
+        }
+      }
+      return List.copyOf(waves.values());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Path> filesOf(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      List<Path> files = entries.filter(f -> f.toString().endsWith(SUFFIX)).sorted().toList();
+      // A backup of mirrors that have not moved is all manifest.
+      if (files.isEmpty() && !Files.exists(path.resolve("manifest"))) {
+        throw new IOException(path + " holds no " + SUFFIX + " files; check the path");
+      }
+      return files;
+    }
+  }
+}

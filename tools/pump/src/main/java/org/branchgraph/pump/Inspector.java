@@ -1,0 +1,225 @@
+package org.branchgraph.pump;
+
+import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.branchgraph.api.CheckPage;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.DiffPage;
+import org.branchgraph.api.DigestPage;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.PageRequest;
+import org.branchgraph.api.Range;
+import org.branchgraph.api.Selection;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.api.StatusQuery;
+
+/** Digests, compares and verifies the branches of one cluster. */
+public final class Inspector {
+  private static final int PROBLEMS_MAX = 1000;
+
+  /** A hash of a branch's visible state, and its size. */
+  public record Digest(String digest, long entities, long links, long stamp) {}
+
+  /** What a check found: at most a thousand problems, and the nodes that it could not ask. */
+  public record Findings(List<String> problems, List<String> unreachable, long records) {
+    /** Whether everything was compared, and is sound. */
+    public boolean ok() {
+      return problems.isEmpty() && unreachable.isEmpty();
+    }
+  }
+
+  private final Remote cluster;
+  private final Workers workers;
+
+  public Inspector(Remote cluster, Workers workers) {
+    this.cluster = cluster;
+    this.workers = workers;
+  }
+
+  /** The branches that the names or globs match, at a stamp, or with 0 now. */
+  public List<NamedSnapshot> snapshots(List<String> branches, long at) {
+    var request = SnapshotsRequest.newBuilder().addAllBranches(branches).setAt(at).build();
+    return cluster.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshotsList();
+  }
+
+  /** The digests by branch name. What the branches have in common is read once. */
+  public Map<String, Digest> digests(List<String> branches, long at) {
+    List<NamedSnapshot> snapshots = snapshots(branches, at);
+    List<PageRequest> steps = steps(snapshots);
+    Map<Snapshot, DigestPage> sums = new HashMap<>();
+    readAll(
+        CompareGrpc.getDigestMethod(),
+        steps,
+        DigestPage::getRest,
+        (step, page) -> sums.merge(step.getTo(), page, Inspector::add));
+    for (PageRequest step : steps) {
+      DigestPage before = sums.getOrDefault(step.getFrom(), DigestPage.getDefaultInstance());
+      sums.merge(step.getTo(), before, Inspector::add);
+    }
+    Map<String, Digest> digests = new LinkedHashMap<>();
+    for (NamedSnapshot named : snapshots) {
+      DigestPage sum = sums.getOrDefault(named.getSnapshot(), DigestPage.getDefaultInstance());
+      String hex = "%016x%016x".formatted(sum.getHigh(), sum.getLow());
+      long stamp = named.getSnapshot().getStamp();
+      digests.put(named.getName(), new Digest(hex, sum.getEntities(), sum.getLinks(), stamp));
+    }
+    return digests;
+  }
+
+  /** Hands over the pages of the difference, one at a time, in no useful order. */
+  public void diff(Snapshot from, Snapshot to, Consumer<DiffPage> pages) {
+    diff(from, to, Selection.getDefaultInstance(), pages);
+  }
+
+  /** As the other, for some types or props. */
+  public void diff(Snapshot from, Snapshot to, Selection only, Consumer<DiffPage> pages) {
+    readAll(
+        CompareGrpc.getDiffMethod(),
+        List.of(PageRequest.newBuilder().setFrom(from).setTo(to).setOnly(only).build()),
+        DiffPage::getRest,
+        (step, page) -> pages.accept(page));
+  }
+
+  /** Verifies the branches, and all that they inherit. */
+  public Findings check(List<String> branches) {
+    Map<String, NodeStatus> before = nodes();
+    List<PageRequest> steps = steps(snapshots(branches, 0));
+    SortedSet<String> problems = new TreeSet<>();
+    SortedSet<String> unreachable = new TreeSet<>();
+    long[] records = {0};
+    BiConsumer<PageRequest, CheckPage> collect =
+        (step, page) -> {
+          page.getProblemsList().stream()
+              .limit(PROBLEMS_MAX - problems.size())
+              .forEach(problems::add);
+          unreachable.addAll(page.getUnreachableList());
+          records[0] += page.getRecords();
+        };
+    // This reads a layer's whole history, so its last step covers the others.
+    Map<Integer, PageRequest> lastSteps = new LinkedHashMap<>();
+    steps.forEach(step -> lastSteps.put(step.getTo().getBranch(), step));
+    readAll(
+        CompareGrpc.getCheckReplicasMethod(),
+        List.copyOf(lastSteps.values()),
+        CheckPage::getRest,
+        collect);
+    readAll(CompareGrpc.getCheckGraphMethod(), steps, CheckPage::getRest, collect);
+    // A node that meets corruption gives no answer: it starts afresh, and the page is read
+    // elsewhere.
+    nodes()
+        .forEach(
+            (address, node) -> {
+              NodeStatus earlier = before.getOrDefault(address, node);
+              if (earlier.getDisk() != node.getDisk()) {
+                problems.add(
+                    "%s lost its data or set it aside as damaged during the check; see its log"
+                        .formatted(node.getName()));
+              } else if (earlier.getState() == NodeStatus.State.UP
+                  && node.getState() == NodeStatus.State.DOWN) {
+                unreachable.add(address);
+              }
+            });
+    return new Findings(List.copyOf(problems), List.copyOf(unreachable), records[0]);
+  }
+
+  private Map<String, NodeStatus> nodes() {
+    return cluster
+        .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+        .getNodesList()
+        .stream()
+        .collect(Collectors.toMap(NodeStatus::getPeerAddress, node -> node));
+  }
+
+  /**
+   * A tree of steps from the empty graph to each snapshot, parents first. A step goes forward in
+   * one layer, so every record is read in only one of them.
+   */
+  private static List<PageRequest> steps(List<NamedSnapshot> snapshots) {
+    Map<Integer, TreeMap<Long, Snapshot>> stops = new LinkedHashMap<>();
+    Map<Integer, Snapshot> forkedFrom = new HashMap<>();
+    for (NamedSnapshot named : snapshots) {
+      List<Snapshot> line = new ArrayList<>(named.getAncestorsList());
+      Collections.reverse(line);
+      line.add(named.getSnapshot());
+      for (int i = 0; i < line.size(); i++) {
+        Snapshot stop = line.get(i);
+        stops.computeIfAbsent(stop.getBranch(), id -> new TreeMap<>()).put(stop.getStamp(), stop);
+        if (i > 0) {
+          forkedFrom.put(stop.getBranch(), line.get(i - 1));
+        }
+      }
+    }
+    long newest =
+        snapshots.stream().mapToLong(each -> each.getSnapshot().getStamp()).max().orElse(0);
+    List<PageRequest> steps = new ArrayList<>();
+    stops.forEach(
+        (branch, ofBranch) -> {
+          Snapshot from = forkedFrom.get(branch);
+          for (Snapshot to : ofBranch.values()) {
+            PageRequest.Builder step = PageRequest.newBuilder().setTo(to).setKeep(newest);
+            steps.add((from == null ? step : step.setFrom(from)).build());
+            from = to;
+          }
+        });
+    return steps;
+  }
+
+  /** Reads a first page of each request, and then what is left, in slices side by side. */
+  private <P> void readAll(
+      MethodDescriptor<PageRequest, P> method,
+      List<PageRequest> requests,
+      Function<P, Range> restOf,
+      BiConsumer<PageRequest, P> pages) {
+    List<PageRequest> slices = Collections.synchronizedList(new ArrayList<>());
+    Object oneAtATime = new Object();
+    Function<PageRequest, Range> read =
+        request -> {
+          P page = cluster.call(method, request);
+          synchronized (oneAtATime) {
+            pages.accept(request, page);
+          }
+          return restOf.apply(page);
+        };
+    workers.forEach(
+        requests,
+        request -> {
+          Range rest = read.apply(request);
+          if (!rest.getFrom().isEmpty()) {
+            Slices.ofRest(request.getRange(), rest)
+                .forEach(slice -> slices.add(request.toBuilder().setRange(slice).build()));
+          }
+        });
+    workers.forEach(
+        slices,
+        slice -> {
+          Range rest = slice.getRange();
+          do {
+            rest = read.apply(slice.toBuilder().setRange(rest).build());
+          } while (!rest.getFrom().isEmpty());
+        });
+  }
+
+  private static DigestPage add(DigestPage a, DigestPage b) {
+    return DigestPage.newBuilder()
+        .setHigh(a.getHigh() + b.getHigh())
+        .setLow(a.getLow() + b.getLow())
+        .setEntities(a.getEntities() + b.getEntities())
+        .setLinks(a.getLinks() + b.getLinks())
+        .build();
+  }
+}

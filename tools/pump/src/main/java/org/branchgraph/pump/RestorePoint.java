@@ -1,0 +1,123 @@
+package org.branchgraph.pump;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.branchgraph.api.Glob;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Manifest.Entry;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SourceBranch;
+
+/** The state that some backups stand for: each name as of the last backup that was asked for it. */
+final class RestorePoint {
+  /** A branch to restore, and the backup that lists it. */
+  private record Goal(Entry entry, Manifest backup) {}
+
+  private final Map<String, Goal> goals = new TreeMap<>();
+
+  private RestorePoint() {}
+
+  /** One manifest for them all. Named runs stand in where files have none, as exports do. */
+  static Manifest of(List<Manifest> manifests, Collection<Run> runs) {
+    RestorePoint point = new RestorePoint();
+    List<Manifest> oldestFirst = new ArrayList<>(manifests);
+    Set<List<Object>> listed = new HashSet<>();
+    for (Manifest manifest : manifests) {
+      manifest.getBranchesList().forEach(e -> listed.add(List.of(e.getBranch(), e.getStamp())));
+    }
+    List<Run> unlisted =
+        runs.stream()
+            .filter(run -> !run.getName().isEmpty())
+            .filter(run -> !listed.contains(List.of(run.getBranch(), RunChains.end(run))))
+            .toList();
+    unlisted.forEach(run -> oldestFirst.add(implied(run)));
+    // The sort is stable, so a listing comes before the runs of its stamp.
+    oldestFirst.sort(Comparator.comparingLong(Manifest::getStamp));
+    Set<Manifest> given = new HashSet<>(manifests);
+    oldestFirst.forEach(manifest -> point.add(manifest, given.contains(manifest)));
+    unlisted.stream().filter(Run::getOfBackup).forEach(point::requireSuperseded);
+    return point.merged();
+  }
+
+  private static Manifest implied(Run run) {
+    long stamp = RunChains.end(run);
+    Entry.Builder entry =
+        Entry.newBuilder().setBranch(run.getBranch()).setName(run.getName()).setStamp(stamp);
+    return Manifest.newBuilder().setStamp(stamp).addBranches(entry).build();
+  }
+
+  private void add(Manifest backup, boolean given) {
+    for (String pattern : backup.getGlobsList()) {
+      Glob glob = new Glob(pattern);
+      goals
+          .values()
+          .removeIf(
+              goal ->
+                  (!goal.entry.hasMirrorOf() || pattern.contains("/"))
+                      && glob.matches(goal.entry.getName()));
+    }
+    for (Entry entry : backup.getBranchesList()) {
+      Goal older = goals.get(entry.getName());
+      if (!given && older != null && older.entry.getBranch().equals(entry.getBranch())) {
+        // An export moves the data on, and leaves the tags.
+        Entry later = older.entry.toBuilder().setStamp(entry.getStamp()).build();
+        goals.put(entry.getName(), new Goal(later, older.backup));
+      } else if (!entry.getName().isEmpty()) {
+        goals.put(entry.getName(), new Goal(entry, backup));
+      }
+    }
+  }
+
+  private void requireSuperseded(Run unlisted) {
+    Goal goal = goals.get(unlisted.getName());
+    if (goal != null && goal.entry.getStamp() == RunChains.end(unlisted)) {
+      throw Restore.notWhole("the manifest of stamp %d is missing", RunChains.end(unlisted));
+    }
+  }
+
+  private Manifest merged() {
+    Map<SourceBranch, Entry.Builder> entries = new LinkedHashMap<>();
+    Map<Long, List<Manifest>> newestFirst = new TreeMap<>(Comparator.reverseOrder());
+    for (Goal goal : goals.values()) {
+      entries.put(goal.entry.getBranch(), goal.entry.toBuilder());
+      List<Manifest> same =
+          newestFirst.computeIfAbsent(goal.backup.getStamp(), stamp -> new ArrayList<>());
+      if (same.isEmpty() || !same.get(same.size() - 1).equals(goal.backup)) {
+        same.add(goal.backup);
+      }
+    }
+    Manifest.Builder merged = Manifest.newBuilder().setComplete(true);
+    for (Manifest backup : newestFirst.values().stream().flatMap(List::stream).toList()) {
+      merged.setStamp(Math.max(merged.getStamp(), backup.getStamp()));
+      merged.setComplete(merged.getComplete() && backup.getComplete());
+      for (Entry entry : backup.getBranchesList()) {
+        Entry.Builder known = entries.putIfAbsent(entry.getBranch(), unnamed(entry));
+        if (known != null && known.getStamp() != 0 && known.getStamp() < backup.getStamp()) {
+          addLaterBases(known, entry);
+        }
+      }
+    }
+    entries.values().forEach(merged::addBranches);
+    return merged.build();
+  }
+
+  /** A later backup's forks may stand on merges that the branch, as it is restored, lacks. */
+  private static void addLaterBases(Entry.Builder goal, Entry later) {
+    for (Manifest.Base base : later.getBasesList()) {
+      if (base.getMergedAt() > goal.getStamp()) {
+        goal.addBases(base.toBuilder().setMergedAt(Long.MAX_VALUE));
+      }
+    }
+  }
+
+  private static Entry.Builder unnamed(Entry entry) {
+    return entry.toBuilder().clearName().clearStamp().clearWriters().clearExpiresAt().clearPins();
+  }
+}

@@ -1,0 +1,88 @@
+package org.branchgraph.pump;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.ChunkHead;
+import org.branchgraph.api.Run;
+
+/**
+ * A chunk that is read only when it is needed.
+ *
+ * @param label what errors call it
+ */
+public record StoredChunk(String label, long size, Opener opener) {
+  private static final long FILE_BYTES_MAX = 90 << 20;
+  private static final long BATCH_BYTES = 256 << 10;
+  private static final int BATCH_CHUNKS_MAX = 128;
+
+  /** Gives the chunk's bytes from their start. */
+  @FunctionalInterface
+  public interface Opener {
+    InputStream open() throws IOException;
+  }
+
+  public static StoredChunk of(ByteString bytes) {
+    return new StoredChunk("a chunk", bytes.size(), bytes::newInput);
+  }
+
+  static StoredChunk of(Path file) throws IOException {
+    long size = Files.size(file);
+    if (size > FILE_BYTES_MAX) {
+      throw new IOException(file + " is too large to be a chunk; check the path");
+    }
+    return new StoredChunk(file.toString(), size, () -> Files.newInputStream(file));
+  }
+
+  ByteString read() {
+    try (InputStream in = opener.open()) {
+      return UnsafeByteOperations.unsafeWrap(in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reads only the chunk's first field, which {@link #verify} vouches for. */
+  Run run() {
+    try (InputStream in = opener.open()) {
+      in.skipNBytes(ChunkHead.BYTES);
+      CodedInputStream fields = CodedInputStream.newInstance(in);
+      fields.readTag();
+      return fields.readMessage(Run.parser(), ExtensionRegistryLite.getEmptyRegistry());
+    } catch (IOException e) {
+      verify();
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void verify() {
+    if (!ChunkHead.matches(read())) {
+      throw new IllegalStateException(label + " is damaged, or is no chunk; copy it again");
+    }
+  }
+
+  /** Small chunks share a call. */
+  static List<List<StoredChunk>> batches(List<StoredChunk> chunks) {
+    List<List<StoredChunk>> batches = new ArrayList<>();
+    List<StoredChunk> batch = new ArrayList<>();
+    long bytes = 0;
+    for (StoredChunk chunk : chunks) {
+      if (batch.isEmpty() || bytes + chunk.size > BATCH_BYTES || batch.size() == BATCH_CHUNKS_MAX) {
+        batch = new ArrayList<>();
+        batches.add(batch);
+        bytes = 0;
+      }
+      batch.add(chunk);
+      bytes += chunk.size;
+    }
+    return batches;
+  }
+}

@@ -1,0 +1,72 @@
+package org.branchgraph.sim;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays a script under many seeds, on as many cores as the heap has room for. {@code -Dsim.seed=N}
+ * plays that seed alone, and {@code -Dsim.seeds=COUNT} plays so many from there on.
+ */
+public final class Seeds {
+  private static final int FAILURES_SHOWN = 20;
+  private static final int CHARACTERS_SHOWN = 400;
+
+  private static final long HEAP_BYTES_PER_SEED = 256 << 20;
+
+  private static final ForkJoinPool POOL =
+      new ForkJoinPool(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SEED,
+              1,
+              Runtime.getRuntime().availableProcessors()));
+
+  private Seeds() {}
+
+  public static void run(int usualCount, Consumer<World> script) {
+    forEach(usualCount, seed -> World.run(seed, script));
+  }
+
+  public static void forEach(int usualCount, LongConsumer test) {
+    Long first = Long.getLong("sim.seed");
+    long from = first == null ? 1 : first;
+    int count = Integer.getInteger("sim.seeds", first == null ? usualCount : 1);
+    List<AssertionError> failures =
+        POOL.submit(
+                () ->
+                    LongStream.range(from, from + count)
+                        .parallel()
+                        .mapToObj(seed -> failureOf(seed, test))
+                        .filter(Objects::nonNull)
+                        .toList())
+            .join();
+    if (!failures.isEmpty()) {
+      throw new AssertionError(summary(failures, count), failures.getFirst());
+    }
+  }
+
+  private static @Nullable AssertionError failureOf(long seed, LongConsumer test) {
+    try {
+      test.accept(seed);
+      return null;
+    } catch (AssertionError failure) {
+      return failure;
+    }
+  }
+
+  private static String summary(List<AssertionError> failures, int count) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "%d of %d seeds failed; replay one with -Dsim.seed=N".formatted(failures.size(), count));
+    for (AssertionError failure : failures.subList(0, Math.min(FAILURES_SHOWN, failures.size()))) {
+      String line = String.valueOf(failure.getMessage()).replaceAll("\\s+", " ");
+      text.append("\n  ").append(line, 0, Math.min(CHARACTERS_SHOWN, line.length()));
+    }
+    return text.toString();
+  }
+}

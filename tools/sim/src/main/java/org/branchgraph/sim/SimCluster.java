@@ -1,0 +1,172 @@
+package org.branchgraph.sim;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.RetireRequest;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.log.SimReplication;
+import org.branchgraph.sim.world.World;
+
+/** A whole cluster of real nodes in a simulated world. Use it from the world's script. */
+public final class SimCluster {
+  public static final String ADMIN_TOKEN = "the-simulated-admin";
+
+  private static final int SEEDS_MAX = 3;
+
+  private static final long CACHE_BYTES = 64 << 20;
+
+  /** For every other seed, so that rows and pages are evicted all the time. */
+  private static final long SMALL_CACHE_BYTES = 32 << 10;
+
+  private static final long HEALING_MILLIS_MAX = 180_000;
+  private static final long STATUS_PAUSE_MILLIS = 200;
+
+  private final World world;
+  private final SimSpec spec;
+  private final SimReplication replication;
+  private final List<SimNode> nodes = new ArrayList<>();
+
+  private SimCluster(World world, SimSpec spec) {
+    this.world = world;
+    this.spec = spec;
+    replication = new SimReplication(world);
+  }
+
+  /** Founds a cluster, and waits until it is healthy. */
+  public static SimCluster start(World world, SimSpec spec) {
+    SimCluster cluster = new SimCluster(world, spec);
+    for (int i = 0; i < spec.nodes(); i++) {
+      cluster.addNode();
+    }
+    cluster.awaitHealthy();
+    return cluster;
+  }
+
+  /** Starts one more node, without waiting for it. */
+  public SimNode addNode() {
+    int index = nodes.size();
+    String name = spec.name() + index;
+    List<String> seeds =
+        IntStream.range(0, Math.min(SEEDS_MAX, spec.nodes())).mapToObj(this::peerAddress).toList();
+    long cacheBytes = world.hasSmallCaches() ? SMALL_CACHE_BYTES : CACHE_BYTES;
+    NodeSettings settings =
+        new NodeSettings(
+            name,
+            name + ":7400",
+            name,
+            "",
+            seeds,
+            spec.nodes(),
+            spec.rules(),
+            ADMIN_TOKEN,
+            cacheBytes,
+            cacheBytes / 2);
+    SimNode node =
+        new SimNode(world.newHost(peerAddress(index)), settings, replication, spec.lanes());
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public SimSpec spec() {
+    return spec;
+  }
+
+  public SimReplication replication() {
+    return replication;
+  }
+
+  public List<SimNode> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public SimNode node(int index) {
+    return nodes.get(index);
+  }
+
+  /** A new admin client that uses only these nodes, or any if none is given. */
+  public SimClient client(SimNode... only) {
+    return new SimClient(world, only.length == 0 ? nodes : List.of(only), ADMIN_TOKEN);
+  }
+
+  /** Cuts these nodes off from the others, until the network heals. */
+  public void isolate(Collection<SimNode> side) {
+    world
+        .network()
+        .partition(
+            side.stream().map(SimNode::address).toList(),
+            nodes.stream().filter(node -> !side.contains(node)).map(SimNode::address).toList());
+  }
+
+  public void retire(SimNode node) {
+    RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).build();
+    client().call(ClusterGrpc.getRetireNodeMethod(), request);
+  }
+
+  public ClusterStatus status() {
+    return client().call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+  }
+
+  /** The shard that holds the branch's own records of the entity. */
+  public ShardStatus shardOf(SimBranch branch, String id) {
+    long position = Keys.position(branch.id(), Keys.header(id));
+    return status().getShardsList().stream()
+        .filter(shard -> shard.getFrom() <= position && position < shard.getTo())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Waits for the shard to have a leader. The catalog is shard 0. */
+  public SimNode leaderOf(int shard) {
+    world.await(
+        "a leader of shard " + shard,
+        HEALING_MILLIS_MAX,
+        () -> replication.leaderOf(shard) != null);
+    String address = Invariants.present(replication.leaderOf(shard), "a leader");
+    return nodes.stream().filter(node -> node.address().equals(address)).findFirst().orElseThrow();
+  }
+
+  /** Waits until every shard has all its replicas, and every running node is ready. */
+  public void awaitHealthy() {
+    long limit = world.millis() + HEALING_MILLIS_MAX;
+    for (List<String> problems = problems(); !problems.isEmpty(); problems = problems()) {
+      if (world.millis() > limit) {
+        throw new AssertionError("the cluster does not become healthy: " + problems);
+      }
+      world.sleep(STATUS_PAUSE_MILLIS);
+    }
+  }
+
+  /** What keeps it from being healthy now. */
+  public List<String> problems() {
+    List<SimNode> waiting = nodes.stream().filter(node -> node.isUp() && !node.isReady()).toList();
+    if (!waiting.isEmpty()) {
+      return List.of("not ready: " + waiting);
+    }
+    try {
+      ClusterStatus status = status();
+      return status.getHealthy() ? List.of() : List.of(status.getProblemsList().toString());
+    } catch (ClientError error) {
+      return List.of(error.toString());
+    }
+  }
+
+  private String peerAddress(int index) {
+    return spec.name() + index + ":7401";
+  }
+}

@@ -1,0 +1,170 @@
+package org.branchgraph.sim;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.cluster.Salvage;
+import org.branchgraph.core.cluster.WarmUp;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.node.Node;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.sim.client.Server;
+import org.branchgraph.sim.log.SimReplication;
+import org.branchgraph.sim.world.Host;
+import org.branchgraph.sim.world.SimProcess;
+import org.branchgraph.sim.world.Traffic;
+import org.jspecify.annotations.Nullable;
+
+/** A real node on a simulated host, and the things that can happen to it. */
+public final class SimNode implements Server {
+  private static final long DRAIN_MILLIS_MAX = 30_000;
+
+  private final Host host;
+  private final NodeSettings settings;
+  private final SimReplication replication;
+  private final int laneCount;
+  private @Nullable Node node;
+  private @Nullable WarmUp warmUp;
+
+  SimNode(Host host, NodeSettings settings, SimReplication replication, int laneCount) {
+    this.host = host;
+    this.settings = settings;
+    this.replication = replication;
+    this.laneCount = laneCount;
+  }
+
+  public String name() {
+    return settings.name();
+  }
+
+  /** Its peer address. */
+  public String address() {
+    return host.address();
+  }
+
+  /** Its disk and its clock. */
+  public Host host() {
+    return host;
+  }
+
+  public boolean isUp() {
+    return host.isUp();
+  }
+
+  public boolean isReady() {
+    return isUp() && node != null && node.isReady();
+  }
+
+  /** The running node's, on its control lane. */
+  public Gateway gateway() {
+    return Invariants.present(node, "a node that was started").gateway();
+  }
+
+  /** For its later starts. */
+  public void warmUpWith(WarmUp next) {
+    warmUp = next;
+  }
+
+  /** Starts it if it is down, without waiting. */
+  public void start() {
+    if (isUp()) {
+      return;
+    }
+    SimProcess process = host.boot();
+    List<Lane> lanes = Stream.generate(process::newLane).limit(laneCount).toList();
+    SplittableRandom secrets = new SplittableRandom(host.world().random().nextLong());
+    node =
+        new Node(
+            new org.branchgraph.core.node.Host(
+                process.network(Traffic.CALLS),
+                lanes,
+                new HeapBudget(Runtime.getRuntime().maxMemory()),
+                host.store(),
+                replication.on(process, this::startAfresh),
+                host::wallMicros,
+                secrets),
+            settings);
+    if (warmUp != null) {
+      node.warmUpWith(warmUp);
+    }
+    node.start()
+        .whenComplete(
+            (unused, error) -> {
+              if (error != null) {
+                host.world().fail(new AssertionError(this + " could not start", error));
+              }
+            });
+  }
+
+  /** Cuts its power: writes that were not flushed may be lost. */
+  public void crash() {
+    host.crash();
+  }
+
+  /** Crashes it and empties its disk. */
+  public void wipe() {
+    host.wipe();
+  }
+
+  /** Crashes it, and has it give up the replicas that have one of these damaged ranges. */
+  public void rot(Predicate<KeyRange> isDamaged) {
+    crash();
+    Salvage.of(host.store(), isDamaged.negate()).applyTo(host.store());
+  }
+
+  private void startAfresh() {
+    wipe();
+    start();
+  }
+
+  /** Stops it as an operator would, once it has handed over its work. */
+  public void stop() {
+    SimProcess process = host.process();
+    if (process != null && node != null) {
+      CompletableFuture<Done> drained = node.drain(DRAIN_MILLIS_MAX / 2);
+      host.world()
+          .await(
+              this + " to drain",
+              DRAIN_MILLIS_MAX,
+              () -> drained.isDone() || process.ended().isDone());
+      crash();
+    }
+  }
+
+  public void pause() {
+    SimProcess process = host.process();
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    SimProcess process = host.process();
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  @Override
+  public @Nullable Door door() {
+    SimProcess process = host.process();
+    if (process == null || node == null || !node.isReady()) {
+      return null;
+    }
+    List<Frontend> frontends = node.frontends();
+    return new Door(process, frontends.get(host.world().random().nextInt(frontends.size())));
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

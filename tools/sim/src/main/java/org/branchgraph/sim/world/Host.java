@@ -1,0 +1,163 @@
+package org.branchgraph.sim.world;
+
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: a disk and a wall clock, which outlast the processes that run on it. */
+public final class Host {
+
+  private static final long SMALL_CACHE_BYTES = 32 << 10;
+  private static final double MISS_CHANCE = 0.2;
+
+  private final World world;
+  private final String address;
+  private SimStore store;
+  private @Nullable SimProcess process;
+  private long clockErrorMillis;
+  private double stallChance;
+  private int slowness = 1;
+  private int messageMicros;
+  private SimFolder folder;
+  private long diskMillis;
+  private boolean diskStuck;
+
+  Host(World world, String address) {
+    this.world = world;
+    folder = new SimFolder(world);
+    this.address = address;
+    store = newStore(world);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public String address() {
+    return address;
+  }
+
+  public SimStore store() {
+    return store;
+  }
+
+  /** Where its log is. */
+  public SimFolder folder() {
+    return folder;
+  }
+
+  /** Makes each of the log's jobs wait so much longer for the disk. */
+  public void setDiskMillis(long millis) {
+    diskMillis = millis;
+  }
+
+  /** While it is stuck, none of the log's jobs ends. */
+  public void setDiskStuck(boolean stuck) {
+    diskStuck = stuck;
+  }
+
+  /** Copies the disk, and returns what crashes the host and puts that copy back. */
+  public Runnable backUp() {
+    Runnable restoreFolder = folder.backUp();
+    Runnable restoreStore = store.backUp();
+    return () -> {
+      crash();
+      restoreFolder.run();
+      restoreStore.run();
+    };
+  }
+
+  long diskMillis() {
+    return diskMillis;
+  }
+
+  boolean isDiskStuck() {
+    return diskStuck;
+  }
+
+  public long wallMicros() {
+    return world.unixMicros() + clockErrorMillis * 1000;
+  }
+
+  /** The wall clock jumps, and is then this far ahead of true time. */
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
+  }
+
+  /** How often a lane is held up for some milliseconds before its next turn. */
+  public void setStallChance(double chance) {
+    stallChance = chance;
+  }
+
+  /** Its lanes take this many times as long for the same work. */
+  public void setSlowness(int factor) {
+    slowness = factor;
+  }
+
+  /** What each request or call costs the lane that serves it, on top of the lane's turns. */
+  public void setMessageMicros(int micros) {
+    messageMicros = micros;
+  }
+
+  public @Nullable SimProcess process() {
+    return process;
+  }
+
+  public boolean isUp() {
+    return process != null;
+  }
+
+  public SimProcess boot() {
+    Invariants.check(process == null, "one process on a host");
+    process = new SimProcess(this);
+    return process;
+  }
+
+  /** Ends the process and loses unflushed writes. Peers may or may not see connections close. */
+  public void crash() {
+    if (process != null) {
+      process.end();
+      process = null;
+      store.crash();
+      // If only the process dies, its unsynced writes are still there, and still at risk.
+      if (world.chance(0.8)) {
+        folder.losePower();
+      }
+      if (world.chance(0.7)) {
+        world.network().closeConnections(this);
+      }
+    }
+  }
+
+  /** Crashes, and swaps the disk for an empty one. */
+  public void wipe() {
+    crash();
+    folder = new SimFolder(world);
+    store = newStore(world);
+  }
+
+  private static SimStore newStore(World world) {
+    SimStore store = new SimStore(world.random());
+    if (world.hasSmallCaches()) {
+      store.setCacheBytes(SMALL_CACHE_BYTES);
+    }
+    store.setMissChance(world.hasColdDisks() ? MISS_CHANCE : 0);
+    return store;
+  }
+
+  int messageMicros() {
+    return messageMicros;
+  }
+
+  int slowness() {
+    return slowness;
+  }
+
+  double stallChance() {
+    return stallChance;
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

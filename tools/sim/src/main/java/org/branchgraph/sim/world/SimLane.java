@@ -1,0 +1,148 @@
+package org.branchgraph.sim.world;
+
+import static org.branchgraph.sim.world.World.MICROSECOND;
+import static org.branchgraph.sim.world.World.MILLISECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.runtime.FailingJobs;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pace;
+import org.branchgraph.core.runtime.Promise;
+
+/** Runs its tasks in order, a few at a turn, with a random wait before each turn. */
+final class SimLane implements Lane {
+  private static final int TASKS_PER_TURN_MAX = 8;
+  private static final long STALL_MILLIS_MAX = 80;
+
+  /** Log lines carry the thread's name, so while logging it gives the time and the lane. */
+  private static final boolean LOGGING =
+      System.getProperty("org.slf4j.simpleLogger.defaultLogLevel") != null;
+
+  private final SimProcess process;
+  private final World world;
+  private final String name;
+  private final FailingJobs failingJobs = new FailingJobs();
+  private final Pace pace = new Pace(this::nanos);
+  private final RandomGenerator random;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Runnable turn = this::takeTurn;
+  private final List<BooleanSupplier> checks = new ArrayList<>();
+  private boolean turnDue;
+  private long busyNanos;
+  private long owedNanos;
+
+  SimLane(SimProcess process, String name) {
+    this.process = process;
+    this.name = name;
+    world = process.host().world();
+    random = new SplittableRandom(world.random().nextLong());
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!process.ended().isDone()) {
+      tasks.add(task);
+      wake();
+    }
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    world.after(Math.max(0, delayMillis) * MILLISECOND, () -> execute(task));
+  }
+
+  @Override
+  public <T> Promise<T> spawn(Supplier<T> body) {
+    owedNanos += process.host().messageMicros() * MICROSECOND;
+    return Lane.super.spawn(body);
+  }
+
+  @Override
+  public long nanos() {
+    return process.nanos();
+  }
+
+  @Override
+  public long idleNanos() {
+    return nanos() - busyNanos;
+  }
+
+  @Override
+  public FailingJobs failingJobs() {
+    return failingJobs;
+  }
+
+  @Override
+  public Pace pace() {
+    return pace;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public <T> Promise<T> offload(Supplier<T> work) {
+    Promise<T> result = new Promise<>();
+    schedule(world.random().nextLong(3), () -> workOn(work, result));
+    return result;
+  }
+
+  /** The lane runs between the work and the delivery of its result, as it would beside a thread. */
+  private <T> void workOn(Supplier<T> work, Promise<T> result) {
+    long delayMillis = world.random().nextLong(3);
+    try {
+      T value = work.get();
+      schedule(delayMillis, () -> result.complete(value));
+    } catch (Failure failure) {
+      schedule(delayMillis, () -> result.fail(failure));
+    }
+  }
+
+  @Override
+  public void report(RuntimeException bug) {
+    throw new AssertionError(bug.toString(), bug);
+  }
+
+  void afterEachTask(BooleanSupplier check) {
+    checks.add(check);
+  }
+
+  void wake() {
+    if (!turnDue && !tasks.isEmpty()) {
+      turnDue = true;
+      boolean stalled = world.chance(process.host().stallChance());
+      long longest = stalled ? STALL_MILLIS_MAX * MILLISECOND : 60 * MICROSECOND;
+      long wait = world.random().nextLong(MICROSECOND, longest) * process.host().slowness();
+      wait += owedNanos;
+      owedNanos = 0;
+      busyNanos += wait;
+      world.after(wait, turn);
+    }
+  }
+
+  private void takeTurn() {
+    world.nowRunning(name);
+    if (LOGGING) {
+      Thread.currentThread().setName(world.toString());
+    }
+    int count = 1 + world.random().nextInt(TASKS_PER_TURN_MAX);
+    for (int i = 0; i < count && process.isRunning() && !tasks.isEmpty(); i++) {
+      tasks.remove().run();
+      checks.removeIf(check -> !check.getAsBoolean());
+    }
+    turnDue = false;
+    if (process.isRunning()) {
+      wake();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.branchgraph.sim.world;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.raft.Background;
+
+/** One life of a node, from boot to crash: its lanes, its threads and its end of the network. */
+public final class SimProcess {
+  private final Host host;
+  private final List<SimLane> lanes = new ArrayList<>();
+  private final Promise<Done> ended = new Promise<>();
+  private long nanosOrigin;
+  private final Map<Traffic, SimPort> ports = new EnumMap<>(Traffic.class);
+  private final SimBackground background;
+  private UnaryOperator<byte[]> filter = frame -> frame;
+  private boolean paused;
+
+  SimProcess(Host host) {
+    this.host = host;
+    nanosOrigin = host.world().random().nextLong(-(1L << 50), 1L << 50);
+    background = new SimBackground(this);
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public Lane newLane() {
+    SimLane lane = new SimLane(this, host.address() + "/" + lanes.size());
+    lanes.add(lane);
+    return lane;
+  }
+
+  /** Freezes every lane. Frames and timers pile up, and time goes on. */
+  public void pause() {
+    paused = true;
+  }
+
+  /** Freezes it for so long, together with its monotonic clock. Waits. */
+  public void suspend(long millis) {
+    pause();
+    long before = nanos();
+    host.world().sleep(millis);
+    nanosOrigin -= nanos() - before;
+    resume();
+  }
+
+  public void resume() {
+    paused = false;
+    lanes.forEach(SimLane::wake);
+  }
+
+  /** Neither paused nor ended. */
+  public boolean isRunning() {
+    return !paused && !ended.isDone();
+  }
+
+  public Promise<Done> ended() {
+    return ended;
+  }
+
+  public Network network(Traffic traffic) {
+    return port(traffic);
+  }
+
+  public Background background() {
+    return background;
+  }
+
+  /** Lets the frames that arrive for its logs be changed first. */
+  public void filter(UnaryOperator<byte[]> newFilter) {
+    filter = newFilter;
+  }
+
+  /** Runs the check after each task of one of its lanes, until it returns false. */
+  public void afterEachTask(Lane lane, BooleanSupplier check) {
+    lanes.get(lanes.indexOf(lane)).afterEachTask(check);
+  }
+
+  SimPort port(Traffic traffic) {
+    return ports.computeIfAbsent(traffic, unused -> new SimPort(this, traffic));
+  }
+
+  byte[] filtered(Traffic traffic, byte[] frame) {
+    return traffic == Traffic.CALLS ? frame : filter.apply(frame);
+  }
+
+  long nanos() {
+    return nanosOrigin + host.world().nanos();
+  }
+
+  void end() {
+    background.stop();
+    ended.complete(Done.DONE);
+  }
+}

@@ -1,0 +1,173 @@
+package org.branchgraph.sim.world;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.ByteCache;
+import org.branchgraph.core.store.CacheMiss;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Room;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** A store in memory. A crash takes it back to the last flush, or to some batch since. */
+public final class SimStore implements Store {
+  private final RandomGenerator random;
+
+  /** One tree for each column. An array is never changed once it is stored here. */
+  private @Nullable Treap[] current = new Treap[Column.values().length];
+
+  private @Nullable Treap[] flushed = current;
+
+  /** Drawn evenly from the states since the last flush. */
+  private @Nullable Treap[] sampled = current;
+
+  private int statesSinceFlush = 1;
+  private final Multiset<Integer> scans = HashMultiset.create();
+  private long steps;
+  private @Nullable ByteCache cache;
+  private long cacheBytes = 4 << 20;
+  private double missChance;
+  private Room room = Room.ENDLESS;
+
+  public SimStore(RandomGenerator random) {
+    this.random = random;
+  }
+
+  @Override
+  public byte @Nullable [] get(Column column, byte[] key) {
+    byte[] value = Treap.get(current[column.ordinal()], key);
+    return value == null ? null : value.clone();
+  }
+
+  /** The value that no crash can take away. */
+  public byte @Nullable [] getFlushed(Column column, byte[] key) {
+    return Treap.get(flushed[column.ordinal()], key);
+  }
+
+  @Override
+  public Cursor scan(KeyRange range) {
+    if (range.column() == Column.GRAPH && range.from().length >= Keys.LAYER_BYTES) {
+      scans.add(Keys.layer(range.from()));
+    }
+    return new TreapCursor(current[range.column().ordinal()], range, () -> steps++);
+  }
+
+  /** How many cursors have been opened in the layer. */
+  public long scansOf(int layer) {
+    return scans.count(layer);
+  }
+
+  /** Sizes the cache, unless that is in use already. */
+  void setCacheBytes(long bytes) {
+    cacheBytes = bytes;
+  }
+
+  @Override
+  public ByteCache cache() {
+    if (cache == null) {
+      cache = new ByteCache(Arena.ofAuto(), cacheBytes);
+    }
+    return cache;
+  }
+
+  /** Has this share of the scans of lanes find that they need the disk. */
+  public void setMissChance(double chance) {
+    missChance = chance;
+  }
+
+  @Override
+  public boolean mayWaitForDisk() {
+    return missChance > 0;
+  }
+
+  @Override
+  public Cursor scanWithoutWaiting(KeyRange range) {
+    if (mayWaitForDisk() && random.nextDouble() < missChance) {
+      throw new CacheMiss();
+    }
+    return scan(range);
+  }
+
+  /** How often its cursors have stepped. Work takes no virtual time, so this stands for it. */
+  public long steps() {
+    return steps;
+  }
+
+  @Override
+  public void write(Batch batch) {
+    @Nullable Treap[] next = current.clone();
+    for (Batch.Change change : batch.changes()) {
+      switch (change) {
+        case Batch.Put(Column column, byte[] key, byte[] value) ->
+            next[column.ordinal()] = Treap.put(next[column.ordinal()], key.clone(), value.clone());
+        case Batch.Delete(Column column, byte[] key) ->
+            clear(next, new KeyRange(column, key, Arrays.copyOf(key, key.length + 1)));
+        case Batch.Clear(KeyRange range) -> clear(next, range);
+      }
+    }
+    current = next;
+    if (random.nextInt(++statesSinceFlush) == 0) {
+      sampled = next;
+    }
+  }
+
+  private static void clear(@Nullable Treap[] trees, KeyRange range) {
+    int column = range.column().ordinal();
+    trees[column] = Treap.clear(trees[column], range.from(), range.to());
+  }
+
+  @Override
+  public void flush() {
+    flushed = current;
+    sampled = current;
+    statesSinceFlush = 1;
+  }
+
+  /** Returns what takes it back to its last flush before now. */
+  Runnable backUp() {
+    @Nullable Treap[] copy = flushed;
+    return () -> {
+      current = copy;
+      flush();
+    };
+  }
+
+  @Override
+  public long approximateBytes(KeyRange range) {
+    Treap tree = current[range.column().ordinal()];
+    return Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from());
+  }
+
+  public void setFreeBytes(long bytes) {
+    room = new Room(room.diskBytes(), bytes, 0);
+  }
+
+  /** With a size, the disk has a reserve, and so can be full. */
+  public void setRoom(Room next) {
+    room = next;
+  }
+
+  @Override
+  public Room room() {
+    return room;
+  }
+
+  @Override
+  public boolean reclaim(KeyRange range) {
+    // What is deleted takes no space here.
+    return true;
+  }
+
+  void crash() {
+    cache = null;
+    current = random.nextBoolean() ? flushed : sampled;
+    flush();
+  }
+}

@@ -1,0 +1,186 @@
+package org.branchgraph.sim.world;
+
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+
+/**
+ * One simulated run: a queue of events in virtual time, played in the calling thread. The script
+ * runs in a fiber on a machine of its own, so it may block as clients do.
+ */
+public final class World {
+  static final long MICROSECOND = 1_000;
+  static final long MILLISECOND = 1_000_000;
+
+  private static final long START_UNIX_MICROS = 1_800_000_000_000_000L;
+  private static final long POLL_MILLIS = 20;
+  private static final long EVENTS_MAX = Long.getLong("sim.events", 200_000_000);
+
+  private record Event(long nanos, long sequence, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      int byTime = Long.compare(nanos, other.nanos);
+      return byTime != 0 ? byTime : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final SimNetwork network;
+  private final Lane lane;
+  private long nanos;
+  private long sequence;
+  private long trace;
+  private String running = "";
+  private boolean cachesMayBePoor = true;
+
+  private World(long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+    network = new SimNetwork(this);
+    lane = new Host(this, "script").boot().newLane();
+  }
+
+  /**
+   * Plays the script to its end. Anything thrown in it, and any bug on a node, fails the run.
+   *
+   * @return a hash of the time of every event and the bytes of every frame
+   */
+  public static long run(long seed, Consumer<World> script) {
+    World world = new World(seed);
+    try {
+      world.play(script);
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("seed %d, %s: %s".formatted(seed, world, e), e);
+    }
+    return world.trace;
+  }
+
+  /** For a test of what caches save. It holds for the hosts that are made afterwards. */
+  public void giveCachesRoom() {
+    cachesMayBePoor = false;
+  }
+
+  /** In some seeds, caches evict all the time. */
+  public boolean hasSmallCaches() {
+    return cachesMayBePoor && seed % 2 == 0;
+  }
+
+  /** In some seeds, reads find that they need the disk. */
+  boolean hasColdDisks() {
+    return cachesMayBePoor && seed % 3 == 2;
+  }
+
+  private void play(Consumer<World> script) {
+    Promise<Done> finished = lane.start(() -> script.accept(this));
+    while (!finished.isDone()) {
+      Event event = events.poll();
+      if (event == null || sequence > EVENTS_MAX) {
+        throw new AssertionError("the script never ends");
+      }
+      nanos = event.nanos();
+      trace(nanos);
+      event.action().run();
+    }
+    finished.await();
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public RandomGenerator random() {
+    return random;
+  }
+
+  public boolean chance(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  public <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Virtual time since the run began. */
+  public long millis() {
+    return nanos / MILLISECOND;
+  }
+
+  /** True time. */
+  public long unixMicros() {
+    return START_UNIX_MICROS + nanos / MICROSECOND;
+  }
+
+  public SimNetwork network() {
+    return network;
+  }
+
+  /** The script's lane, which no fault touches. */
+  public Lane lane() {
+    return lane;
+  }
+
+  /** Runs part of the script beside the rest. */
+  public Promise<Done> start(Runnable body) {
+    return lane.start(body);
+  }
+
+  public void sleep(long millis) {
+    lane.sleep(millis);
+  }
+
+  /** Waits for a condition, and fails the run if it does not come within the time. */
+  public void await(String what, long limitMillis, BooleanSupplier condition) {
+    long limit = millis() + limitMillis;
+    while (!condition.getAsBoolean()) {
+      if (millis() > limit) {
+        throw new AssertionError("waited %d ms in vain for: %s".formatted(limitMillis, what));
+      }
+      sleep(Math.max(POLL_MILLIS, limitMillis / 500));
+    }
+  }
+
+  /** Fails the run from a place where something thrown would be swallowed. */
+  public void fail(AssertionError error) {
+    after(
+        0,
+        () -> {
+          throw error;
+        });
+  }
+
+  /** A machine that is switched off, with an empty disk. */
+  public Host newHost(String address) {
+    Host host = new Host(this, address);
+    network.attach(host);
+    return host;
+  }
+
+  long nanos() {
+    return nanos;
+  }
+
+  void after(long delayNanos, Runnable action) {
+    events.add(new Event(nanos + delayNanos, sequence++, action));
+  }
+
+  void trace(long value) {
+    trace = (trace ^ value) * 0x9E3779B97F4A7C15L + 1;
+  }
+
+  void nowRunning(String laneName) {
+    running = laneName;
+  }
+
+  @Override
+  public String toString() {
+    return "at %.4f s on %s".formatted(nanos / 1e9, running);
+  }
+}

@@ -1,0 +1,66 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.entities;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Entity;
+import org.branchgraph.sim.client.SimBranch;
+import org.junit.jupiter.api.Test;
+
+class UnchangedEditsTest {
+  private static final Map<String, Integer> PROPS = Map.of("level", 1);
+  private static final List<String> WRITTEN =
+      List.of(
+          "add",
+          "bare put",
+          "content",
+          "empty add",
+          "empty set",
+          "put",
+          "release",
+          "set",
+          "unlink");
+
+  @Test
+  void anEditThatChangesNothingKeepsItsEntityForOneRetention() {
+    Scene.play(
+        scene -> {
+          scene.main.write(
+              tx -> {
+                WRITTEN.forEach(id -> tx.create(id, "T", PROPS));
+                tx.create("left alone", "T", PROPS);
+              });
+          List<Entity> before =
+              scene.main.read(tx -> WRITTEN.stream().map(id -> Scene.present(tx, id)).toList());
+          scene.age();
+          writeUnchanged(scene.main);
+          scene.collect();
+          assertThat(entities(scene.main)).isEqualTo(WRITTEN);
+          List<Entity> after =
+              scene.main.read(tx -> WRITTEN.stream().map(id -> Scene.present(tx, id)).toList());
+          assertThat(after).isEqualTo(before);
+
+          scene.age();
+          scene.collect();
+          assertThat(entities(scene.main)).isEmpty();
+        });
+  }
+
+  private static void writeUnchanged(SimBranch branch) {
+    branch.write(
+        tx -> {
+          tx.put("put", "T", PROPS, ByteString.EMPTY);
+          tx.put("bare put", "", Map.of(), ByteString.EMPTY);
+          tx.set("set", PROPS);
+          tx.set("empty set", Map.of());
+          tx.add("add", Map.of("level", 0));
+          tx.add("empty add", Map.of());
+          tx.setContent("content", ByteString.EMPTY);
+          tx.release("release");
+          tx.unlink("unlink", "never", "unlink");
+        });
+  }
+}

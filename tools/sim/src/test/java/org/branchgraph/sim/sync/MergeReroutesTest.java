@@ -1,0 +1,86 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.junit.jupiter.api.Test;
+
+/** Two branches correct where a reach flows, as an import of their tables would. */
+class MergeReroutesTest {
+  private static final List<String> ENDS = List.of("b", "c", "d", "e");
+
+  @Test
+  void theLinksOfARiverFollowThePropThatNamesThem() {
+    Site.play(
+        60,
+        site -> {
+          List<List<String>> routes =
+              Stream.generate(
+                      () -> ENDS.stream().filter(_ -> site.world.random().nextInt(3) == 0).toList())
+                  .distinct()
+                  .limit(3)
+                  .toList();
+          boolean upstream = site.world.random().nextBoolean();
+          check(site, routes, true, upstream);
+        });
+  }
+
+  @Test
+  void aLinkThatBothSidesLedElsewhereIsAConflict() {
+    Site.play(
+        8,
+        site -> {
+          List<String> ends = new ArrayList<>(ENDS);
+          Collections.shuffle(ends, site.world.random());
+          check(
+              site,
+              List.of(ends.subList(0, 1), ends.subList(1, 2), ends.subList(2, 4)),
+              false,
+              false);
+        });
+  }
+
+  /** The routes are those of the base, the source and the target. */
+  private static void check(Site site, List<List<String>> routes, boolean named, boolean upstream) {
+    var merges = new Merges(site);
+    merges.draw("main", "root>a", "root>b", "root>c", "root>d", "root>e");
+    route(site, "main", routes.get(0), named, upstream);
+    site.branch("main").fork("study");
+    route(site, "study", routes.get(1), named, upstream);
+    route(site, "main", routes.get(2), named, upstream);
+    assertThat(merges.merge("study", "main").getConflictCount()).isPositive();
+
+    Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
+    var expected = site.graph(prefer == Side.SOURCE ? "study" : "main");
+    MergeResult result = merges.merge("study", "main", prefer);
+    assertThat(result.getConflictCount()).isOne();
+    assertThat(site.graph("main")).isEqualTo(expected);
+    site.assertSound();
+  }
+
+  private static void route(
+      Site site, String branch, List<String> ends, boolean named, boolean upstream) {
+    site.branch(branch)
+        .write(
+            tx -> {
+              if (named) {
+                tx.set("a", Map.of("far", ends));
+              }
+              for (String end : ENDS) {
+                String source = upstream ? end : "a";
+                String target = upstream ? "a" : end;
+                if (ends.contains(end)) {
+                  tx.link(source, "flows", target, "0", Map.of());
+                } else {
+                  tx.unlink(source, "flows", target, "0");
+                }
+              }
+            });
+  }
+}

@@ -1,0 +1,43 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.LongAdder;
+import org.branchgraph.sim.Seeds;
+import org.junit.jupiter.api.Test;
+
+/** Collection, syncs and restores have no bearing on what a history merges to. */
+class MergeTwinsTest {
+  @Test
+  void onOneCluster() {
+    play(false);
+  }
+
+  @Test
+  void withAPartner() {
+    play(true);
+  }
+
+  private static void play(boolean withPartner) {
+    LongAdder merges = new LongAdder();
+    LongAdder compared = new LongAdder();
+    Seeds.run(
+        24,
+        world -> {
+          Twins twins = new Twins(world, withPartner);
+          try {
+            for (int step = 0; step < 100; step++) {
+              twins.takeRandomStep();
+            }
+            twins.assertAlike();
+            merges.add(twins.merges());
+            compared.add(twins.mergesCompared());
+          } catch (AssertionError | RuntimeException failure) {
+            throw new AssertionError(
+                failure + "\nafter\n" + String.join("\n", twins.steps()), failure);
+          }
+        });
+
+    assertThat(compared.sum()).as("merges compared").isGreaterThan(merges.sum() * 97 / 100);
+  }
+}

@@ -1,0 +1,142 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Found;
+import org.branchgraph.api.Get;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.RestoreResult;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Restore;
+import org.branchgraph.pump.StoredChunk;
+import org.branchgraph.pump.Workers;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.client.SimWorkers;
+import org.branchgraph.sim.model.Dice;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.world.World;
+
+/** One cluster, and what the tests of sync, diff and merge do with it. */
+final class Site {
+  static final List<String> IDS = IntStream.range(0, 12).mapToObj(i -> "e" + i).toList();
+
+  final World world;
+  final SimCluster cluster;
+  final SimClient client;
+  final Workers workers;
+  final Inspector inspector;
+
+  Site(World world, SimSpec spec) {
+    this.world = world;
+    cluster = SimCluster.start(world, spec);
+    client = cluster.client();
+    workers = new SimWorkers(world, 4);
+    inspector = new Inspector(client.remote(), workers);
+  }
+
+  static void play(int seeds, Consumer<Site> script) {
+    Seeds.run(seeds, world -> script.accept(new Site(world, SimSpec.of(3))));
+  }
+
+  SimBranch branch(String name) {
+    return client.branch(name);
+  }
+
+  List<String> branchNames() {
+    return client.branches().stream().map(BranchInfo::getName).toList();
+  }
+
+  /** Read through a transaction, so with none of the code under test. */
+  Graph graph(String name) {
+    return branch(name).read(Site::graph);
+  }
+
+  static Graph graph(SimTransaction tx) {
+    Graph graph = new Graph();
+    List<String> ids = tx.scan().stream().map(Entity::getId).toList();
+    for (Found found : tx.get(Get.newBuilder().addAllIds(ids).setContent(true).build())) {
+      graph.apply(Edit.newBuilder().setCreate(found.getEntity()).build());
+    }
+    for (String id : ids) {
+      for (Link link : tx.linksFrom(id)) {
+        assertThat(graph.apply(Edit.newBuilder().setLink(link).build())).as("dangling").isNull();
+      }
+    }
+    return graph;
+  }
+
+  String digest(String name) {
+    return inspector.digests(List.of(name), 0).get(name).digest();
+  }
+
+  void assertSound() {
+    assertThat(inspector.check(List.of("*")).problems()).isEmpty();
+  }
+
+  /** Commits random edits that the branch accepts. */
+  long scramble(String name, int edits) {
+    Dice dice = new Dice(world, Stream.concat(Stream.of("root"), IDS.stream()).toList());
+    return branch(name)
+        .write(
+            tx -> {
+              Graph graph = graph(tx);
+              for (int done = 0; done < edits; ) {
+                Edit edit = dice.edit(graph);
+                if (graph.apply(edit) == null) {
+                  tx.edit(edit);
+                  done++;
+                }
+              }
+            });
+  }
+
+  /** Entities named by a prefix and a number, each linked from the root. */
+  long populate(String name, String prefix, int count) {
+    return branch(name)
+        .write(
+            tx -> {
+              for (int i = 0; i < count; i++) {
+                tx.create(prefix + i, "Reach", Map.of("flow", i));
+                tx.link("root", "contains", prefix + i);
+              }
+            });
+  }
+
+  long remove(String name, String id) {
+    return branch(name)
+        .write(
+            tx -> {
+              tx.unlink("root", "contains", id);
+              tx.delete(id);
+            });
+  }
+
+  RestoreResult restore(List<ByteString> chunks, List<Manifest> manifests) {
+    return new Restore(chunks.stream().map(StoredChunk::of).toList(), manifests)
+        .into(client.remote(), workers, moved -> {})
+        .restored();
+  }
+
+  /** Lets retention pass, and has the collector prune. */
+  void age() {
+    for (int pass = 0; pass < 3; pass++) {
+      world.sleep(cluster.spec().rules().getRetentionMillis() + 1000);
+      client.collect(false);
+    }
+  }
+}

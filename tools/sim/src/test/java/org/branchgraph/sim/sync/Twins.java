@@ -1,0 +1,285 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.SetContent;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Graph.Arc;
+import org.branchgraph.sim.world.World;
+
+/**
+ * Plays one history twice: on two clusters that collect, sync and are restored, and on one that
+ * does none of that. There, a mirror is a fork that nobody writes.
+ */
+final class Twins {
+  private static final long RETENTION_MILLIS = 3000;
+  private static final int BRANCHES_MAX = 3;
+
+  private final World world;
+  private final Site plain;
+  private final List<Place> places;
+  private final List<String> steps = new ArrayList<>();
+  private int names;
+  private int merges;
+  private int compared;
+
+  /** A cluster, and for each of its branches the twin. */
+  private static final class Place {
+    final SortedMap<String, String> twins = new TreeMap<>();
+    Site site;
+
+    Place(Site site) {
+      this.site = site;
+    }
+
+    List<String> writable() {
+      return twins.keySet().stream().filter(name -> !name.contains("/")).toList();
+    }
+  }
+
+  Twins(World world, boolean withPartner) {
+    this.world = world;
+    plain = new Site(world, SimSpec.of(1).named("plain"));
+    Place home = new Place(collecting());
+    home.twins.put("main", "main");
+    places = withPartner ? List.of(home, new Place(collecting())) : List.of(home);
+    for (int i = 0; i < 4; i++) {
+      edit(home, "main");
+    }
+    if (withPartner) {
+      sync(home, "main");
+      fork(places.getLast(), "peer/main");
+    }
+  }
+
+  List<String> steps() {
+    return steps;
+  }
+
+  int merges() {
+    return merges;
+  }
+
+  int mergesCompared() {
+    return compared;
+  }
+
+  void takeRandomStep() {
+    Place place = world.pick(places);
+    String branch = world.pick(place.writable());
+    List<String> others =
+        place.twins.keySet().stream().filter(name -> !name.equals(branch)).toList();
+    int dice = world.random().nextInt(100);
+    if (others.isEmpty() || (dice < 10 && place.writable().size() < BRANCHES_MAX)) {
+      fork(place, world.pick(List.copyOf(place.twins.keySet())));
+    } else if (dice < 35) {
+      merge(place, world.pick(others), branch);
+    } else if (dice < 47 && places.size() > 1) {
+      sync(place, branch);
+      merge(partnerOf(place), "peer/" + branch, world.pick(partnerOf(place).writable()));
+    } else if (dice < 52 && places.size() > 1) {
+      sync(place, branch);
+    } else if (dice < 62) {
+      steps.add("age " + place.writable());
+      place.site.age();
+    } else if (dice < 64) {
+      restore(place);
+    } else {
+      edit(place, branch);
+    }
+  }
+
+  void assertAlike() {
+    for (Place place : places) {
+      place.twins.keySet().forEach(branch -> assertAlike(place, branch));
+      place.site.assertSound();
+    }
+  }
+
+  private Site collecting() {
+    return new Site(world, SimSpec.of(1).withRetention(RETENTION_MILLIS).named("c" + names++));
+  }
+
+  private Place partnerOf(Place place) {
+    return places.get(1 - places.indexOf(place));
+  }
+
+  private void fork(Place place, String parent) {
+    String name = "b" + names++;
+    steps.add("fork " + name + " from " + parent);
+    place.site.branch(parent).fork(name);
+    plain.branch(place.twins.get(parent)).fork(name);
+    place.twins.put(name, name);
+  }
+
+  private void sync(Place from, String branch) {
+    steps.add("sync " + branch);
+    Place to = partnerOf(from);
+    pump(from)
+        .sync(
+            to.site.client.remote(),
+            "peer",
+            List.of(branch),
+            world.pick(List.of(0, 5)),
+            moved -> {});
+    String snapshot = "mirror" + names++;
+    plain.branch(branch).fork(snapshot);
+    to.twins.put("peer/" + branch, snapshot);
+    assertAlike(to, "peer/" + branch);
+  }
+
+  private void restore(Place place) {
+    steps.add("restore " + place.writable());
+    List<ByteString> chunks = new ArrayList<>();
+    Manifest manifest =
+        pump(place)
+            .backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()))
+            .manifest();
+    place.site = collecting();
+    place.site.restore(chunks, List.of(manifest));
+    place.twins.keySet().retainAll(place.writable());
+  }
+
+  private Pump pump(Place place) {
+    return new Pump(place.site.client.remote(), place.site.workers);
+  }
+
+  /** A merge is left out if the twin has further conflicts, which takes a link from garbage. */
+  private void merge(Place place, String source, String target) {
+    Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
+    steps.add("merge %s into %s, %s".formatted(source, target, prefer));
+    String twinSource = place.twins.get(source);
+    Set<MergeConflict> conflicts;
+    try {
+      conflicts = tryOut(place.site, source, target, prefer);
+    } catch (RuntimeException refusal) {
+      // Only what was synced or pinned can be a base, and a refusal is no wrong result.
+      assertThat(refusal).hasMessageContaining("no longer stored");
+      steps.add("refused");
+      return;
+    }
+    Set<MergeConflict> twins = tryOut(plain, twinSource, target, prefer);
+    merges++;
+    if (conflicts.equals(twins)) {
+      compared++;
+      new Merges(place.site).merge(source, target, prefer);
+      new Merges(plain).merge(twinSource, target, prefer);
+      assertAlike(place, target);
+    } else {
+      assertThat(twins).containsAll(conflicts);
+      for (MergeConflict extra : Sets.difference(twins, conflicts)) {
+        boolean inSource = extra.getSource().equals("linked");
+        assertLinkedByGarbage(place, inSource ? source : target, extra);
+      }
+    }
+  }
+
+  private static Set<MergeConflict> tryOut(Site site, String source, String target, Side prefer) {
+    Merges merges = new Merges(site);
+    return new LinkedHashSet<>(
+        merges
+            .run(merges.request(source, target).setPrefer(prefer).setDryRun(true))
+            .getConflictsList());
+  }
+
+  /** Garbage that no other branch ever saw leaves no remains for long, and objects to nothing. */
+  private void assertLinkedByGarbage(Place place, String branch, MergeConflict conflict) {
+    assertThat(List.of(conflict.getSource(), conflict.getTarget()))
+        .as("%s", conflict)
+        .contains("linked");
+    Set<String> left = place.site.graph(branch).entities().keySet();
+    assertThat(plain.graph(place.twins.get(branch)).arcsAt(conflict.getId(), true, "to"))
+        .as("%s", conflict)
+        .anyMatch(arc -> !left.contains(arc.source()));
+  }
+
+  /** What the collector has left, garbage too, is just as the twin has it. */
+  private void assertAlike(Place place, String branch) {
+    Graph graph = place.site.graph(branch);
+    Graph twin = plain.graph(place.twins.get(branch));
+    assertThat(graph.live()).as(branch).isEqualTo(twin.live());
+    assertThat(graph).as(branch).isEqualTo(twin.only(graph.entities()::containsKey));
+  }
+
+  private void edit(Place place, String branch) {
+    List<Edit> edits = new ArrayList<>();
+    Graph twinBefore = plain.graph(branch);
+    place
+        .site
+        .branch(branch)
+        .write(
+            tx -> {
+              edits.clear();
+              Graph graph = Site.graph(tx);
+              // It refuses to delete an entity that its garbage links to.
+              Graph twin = twinBefore.copy();
+              Edits editor =
+                  edit -> {
+                    if (twin.apply(edit) == null && graph.apply(edit) == null) {
+                      tx.edit(edit);
+                      edits.add(edit);
+                    }
+                  };
+              for (int left = world.random().nextInt(1, 4); left > 0; left--) {
+                editOnce(graph, editor);
+              }
+            });
+    steps.add(
+        "edit "
+            + branch
+            + ": "
+            + Lists.transform(edits, TextFormat.printer().emittingSingleLine(true)::printToString));
+    plain.branch(branch).write(tx -> edits.forEach(tx::edit));
+  }
+
+  /** Values are few, so that sides often agree or put one back. */
+  private void editOnce(Graph graph, Edits editor) {
+    List<String> ids = List.copyOf(graph.entities().keySet());
+    List<Arc> arcs = List.copyOf(graph.links().keySet());
+    String id = world.pick(ids);
+    int value = world.random().nextInt(3);
+    int dice = world.random().nextInt(100);
+    if (arcs.isEmpty() || dice < 22) {
+      String child = "e" + names++;
+      editor.put(child, "Reach", Map.of("flow", value), ByteString.copyFromUtf8("#".repeat(value)));
+      editor.link(id, "to", child);
+    } else if (dice < 32) {
+      editor.link("root", "to", id);
+    } else if (dice < 44) {
+      editor.link(id, "to", world.pick(ids));
+    } else if (dice < 72) {
+      Arc arc = world.pick(arcs);
+      editor.unlink(arc.source(), "to", arc.target());
+    } else if (dice < 82) {
+      editor.set(id, Map.of("flow", value));
+    } else if (dice < 90) {
+      var content =
+          SetContent.newBuilder().setId(id).setContent(ByteString.copyFromUtf8("~".repeat(value)));
+      editor.edit(Edit.newBuilder().setSetContent(content).build());
+    } else if (dice < 94) {
+      editor.edit(
+          (value == 0 ? Edit.newBuilder().setKeep(id) : Edit.newBuilder().setRelease(id)).build());
+    } else if (!id.equals("root")) {
+      graph.arcsAt(id, true, "to").forEach(arc -> editor.unlink(arc.source(), "to", id));
+      editor.delete(id);
+    }
+  }
+}

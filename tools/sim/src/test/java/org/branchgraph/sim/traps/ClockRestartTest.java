@@ -1,0 +1,156 @@
+package org.branchgraph.sim.traps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Entity;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.Props;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Outages whose length the clocks do not show, since they are slow or set back afterwards. */
+class ClockRestartTest {
+  private static final List<String> GAUGES = IntStream.range(0, 6).mapToObj(i -> "g" + i).toList();
+
+  @Test
+  void aWeakReadHoldsEveryCommitThatIsOlderThanItsAge() {
+    Seeds.run(100, ClockRestartTest::restartAndRead);
+  }
+
+  private static void restartAndRead(World world) {
+    SimSpec spec = SimSpec.of(world.pick(List.of(1, 3, 3, 7)));
+    SimCluster cluster = SimCluster.start(world, spec.withShards(world.pick(List.of(1, 3)), 1));
+    SimBranch main = cluster.client().branch("main");
+    main.write(tx -> GAUGES.forEach(id -> tx.create(id, "Gauge", Map.of("level", 0))));
+    for (long level = 1; level <= 2; level++) {
+      world.sleep(world.random().nextLong(6000));
+      Map<String, Long> props = Map.of("level", level);
+      GAUGES.forEach(id -> main.write(tx -> tx.set(id, props)));
+      long acknowledged = world.millis();
+      List<SimNode> running = restartOnSlowClocks(cluster);
+      for (int i = 0; i < 150; i++) {
+        world.sleep(world.random().nextLong(20));
+        SimBranch reader = cluster.client(world.pick(running)).withTimeout(300).branch(main);
+        checkAge(world, reader, level, world.millis() - acknowledged);
+      }
+      cluster.nodes().stream().filter(node -> !running.contains(node)).forEach(SimNode::start);
+      cluster.awaitHealthy();
+      world.sleep(3000);
+
+      for (SimNode node : cluster.nodes()) {
+        SimTransaction read = cluster.client(node).branch(main).weak();
+        assertThat(GAUGES.stream().map(id -> read.number(id, "level"))).containsOnly(level);
+        assertThat(read.snapshotAgeMillis()).isLessThan(5000);
+        read.rollback();
+      }
+    }
+  }
+
+  /** A majority restarts. Each other node is frozen meanwhile, or stays down. */
+  private static List<SimNode> restartOnSlowClocks(SimCluster cluster) {
+    World world = cluster.world();
+    List<SimNode> nodes = new ArrayList<>(cluster.nodes());
+    Collections.shuffle(nodes, world.random());
+    int count = world.random().nextInt(nodes.size() / 2, nodes.size()) + 1;
+    List<SimNode> restarted = nodes.subList(0, count);
+    List<SimNode> frozen = nodes.stream().skip(count).filter(unused -> world.chance(0.5)).toList();
+    nodes.forEach(
+        node -> (frozen.contains(node) ? (Runnable) node::pause : (Runnable) node::crash).run());
+    world.sleep(10_000);
+    long setBack =
+        world.millis() - world.pick(List.of(0L, 5000L)) + world.pick(List.of(0L, 0L, 3_600_000L));
+    for (SimNode node : restarted) {
+      node.host().setClockError(world.chance(0.7) ? -setBack : 0);
+      node.start();
+    }
+    frozen.forEach(node -> world.lane().schedule(world.random().nextLong(1500), node::resume));
+    List<SimNode> running = new ArrayList<>(restarted);
+    running.addAll(frozen);
+    return running;
+  }
+
+  @Test
+  void aSuspendedMachineDoesNotTakeItsOwnReplicasForRecent() {
+    Seeds.run(
+        30,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(world.pick(List.of(3, 7))));
+          SimBranch main = cluster.client().branch("main");
+          main.write(tx -> GAUGES.forEach(id -> tx.create(id, "Gauge", Map.of("level", 0))));
+          world.sleep(10_000 + world.random().nextLong(2000));
+          SimNode node = world.pick(cluster.nodes());
+          SimBranch reader = cluster.client(node).withTimeout(300).branch(main);
+          // So that the others' messages do not wait for it.
+          cluster.isolate(List.of(node));
+          Promise<Done> resumed =
+              world.start(() -> Objects.requireNonNull(node.host().process()).suspend(30_000));
+          world.sleep(5000);
+          main.write(tx -> GAUGES.forEach(id -> tx.set(id, Map.of("level", 1))));
+          long acknowledged = world.millis();
+          resumed.await();
+          world.lane().schedule(world.random().nextLong(4000), world.network()::heal);
+          for (int i = 0; i < 150; i++) {
+            checkAge(world, reader, 1, world.millis() - acknowledged);
+            world.sleep(world.random().nextLong(40));
+          }
+          world.sleep(6000);
+          SimTransaction read = reader.weak();
+          assertThat(GAUGES.stream().map(id -> read.number(id, "level"))).containsOnly(1L);
+          assertThat(read.snapshotAgeMillis()).isLessThan(5000);
+        });
+  }
+
+  private static void checkAge(World world, SimBranch reader, long level, long sinceCommit) {
+    SimTransaction read = reader.weak();
+    ClientError.codeOf(
+        () -> {
+          for (int i = 0; i < 3; i++) {
+            Entity gauge = read.get(world.pick(GAUGES));
+            if (gauge == null
+                || !Props.toMap(gauge.getPropsList()).equals(Map.of("level", level))) {
+              assertThat(read.snapshotAgeMillis())
+                  .as("the age of a read that lacks a commit of %d ms ago", sinceCommit)
+                  .isGreaterThan(5000);
+            }
+          }
+        });
+    read.rollback();
+  }
+
+  @Test
+  void aClockThatWasSetBackLeapsPastTheStampsOfItsShards() {
+    Seeds.run(
+        20,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(world.pick(List.of(1, 3, 7))));
+          SimBranch main = cluster.client().branch("main");
+          world.sleep(3000 + world.random().nextLong(5000));
+          long before = main.write(tx -> tx.set("root", Map.of("level", 1)));
+          for (SimNode node : cluster.nodes()) {
+            node.crash();
+            node.host().setClockError(-3_600_000);
+          }
+          cluster.nodes().forEach(SimNode::start);
+          main.write(tx -> tx.set("root", Map.of("level", 2)));
+          world.sleep(2000);
+          long stamp = main.write(tx -> tx.set("root", Map.of("level", 3)));
+          assertThat(cluster.status().getNow())
+              .isGreaterThan(Math.max(before, stamp - 200 * Stamps.MILLISECOND));
+        });
+  }
+}

@@ -1,0 +1,53 @@
+package org.branchgraph.torture.fault;
+
+import java.util.Locale;
+
+/** What can be done to a local cluster. docs/torture.md describes each. */
+public enum FaultKind {
+  KILL,
+  PAUSE,
+  RESTART,
+  WIPE,
+  WIPE_TWICE,
+  OLD_DISK,
+  UNSEEN_OLD_DISK,
+  LOST_WRITE,
+  CORRUPT,
+  ROT,
+  FULL_DISK,
+  KILL_ALL,
+  PAUSE_MAJORITY,
+  PARTITION,
+  ONE_WAY,
+  PARTIAL,
+  SPLIT,
+  MOVE,
+  KILL_IN_MOVE;
+
+  /** Whether it takes a majority off the network. A frozen node is still on it. */
+  boolean disconnects() {
+    return this == UNSEEN_OLD_DISK || this == LOST_WRITE || this == KILL_ALL;
+  }
+
+  /** Whether it cuts one node off from all the others. */
+  public boolean isolates() {
+    return this == PARTITION || this == ONE_WAY;
+  }
+
+  public boolean takesMajority() {
+    return isolates() || this == PAUSE_MAJORITY;
+  }
+
+  boolean needsSpareNode() {
+    return this == MOVE || this == KILL_IN_MOVE;
+  }
+
+  boolean needsFirewall() {
+    return isolates() || this == PARTIAL;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
