@@ -1,5 +1,6 @@
 package org.branchgraph.api;
 
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Names that mirrors go under, which both ends of a sync must agree on. */
@@ -10,7 +11,7 @@ public final class Origins {
 
   /** Where the backups with this fingerprint are loaded. */
   public static String restoring(long fingerprint) {
-    return "restoring-%016x".formatted(fingerprint);
+    return String.format(Locale.ROOT, "restoring-%016x", fingerprint);
   }
 
   /** Such mirrors keep every snapshot until they are restored. */

@@ -31,7 +31,7 @@ final class Alarm {
   void forsaken(int group) {
     failed(
         new IllegalStateException(
-            ("a member of group %d came back with an old disk while this node was away, and the group"
+            ("a member of group %s came back with an old disk while this node was away, and the group"
                     + " has gone on without writes that only this node holds; move this node's"
                     + " folder away to refill it, or restore a backup")
                 .formatted(group)));

@@ -52,7 +52,7 @@ final class Counters {
     long counter = ledger.counter();
     if (envelope.getHeard() > counter) {
       alarm.outdated(
-          "%s has seen write %d of this node in group %d, but the log here ends at write %d"
+          "%s has seen write %s of this node in group %s, but the log here ends at write %s"
               .formatted(sender.getNode(), envelope.getHeard(), ledger.group(), counter));
       return false;
     } else if (ledger.leftOut(envelope.getHeard())) {

@@ -40,7 +40,7 @@ enum Opening {
     ledger.update(changed -> changed.setIncarnation(self.getIncarnation()));
     if (applied < ledger.state().getFlushedIndex() && !store.hasDamageMark(ledger.group())) {
       alarm.outdated(
-          "the store holds group %d up to entry %d, but had flushed entry %d"
+          "the store holds group %s up to entry %s, but had flushed entry %s"
               .formatted(ledger.group(), applied, ledger.state().getFlushedIndex()));
       return BARRED;
     }

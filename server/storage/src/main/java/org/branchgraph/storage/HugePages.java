@@ -32,7 +32,7 @@ final class HugePages implements SegmentAllocator {
     try {
       MemorySegment block = (MemorySegment) CALLOC.invokeExact(1L, bytes + PAGE_BYTES);
       if (block.address() == 0) {
-        throw new OutOfMemoryError("cannot reserve %d MiB for rows".formatted(bytes >> 20));
+        throw new OutOfMemoryError("cannot reserve %s MiB for rows".formatted(bytes >> 20));
       }
       MemorySegment pages =
           block

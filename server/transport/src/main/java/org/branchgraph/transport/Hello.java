@@ -23,7 +23,7 @@ record Hello(Traffic traffic, int lane, String node) {
     int traffic = Byte.toUnsignedInt(in.get());
     if (version != WIRE_VERSION || traffic >= Traffic.values().length) {
       throw new ProtocolException(
-          "the peer speaks wire version %d and this node %d; run one release on both"
+          "the peer speaks wire version %s and this node %s; run one release on both"
               .formatted(version, WIRE_VERSION));
     }
     String node = new String(frame, FIXED_BYTES, frame.length - FIXED_BYTES, UTF_8);

@@ -91,7 +91,7 @@ final class Audit {
       List<Link> kept = tx.getLinked(List.of(id), false).getFirst().orElseThrow().links();
       if (!kept.equals(tx.linksFrom(id).toList())) {
         findings.add(
-            "the links of %s on %s differ from their listing at %d"
+            "the links of %s on %s differ from their listing at %s"
                 .formatted(id, branch, tx.snapshot()));
       }
     }
@@ -193,7 +193,7 @@ final class Audit {
 
   private void report(Sample sample, String problem) {
     findings.add(
-        "%s, acknowledged on %s at %d, %s"
+        "%s, acknowledged on %s at %s, %s"
             .formatted(
                 sample.trace.description(), sample.scenario.branch(), sample.stamp, problem));
   }

@@ -1,6 +1,7 @@
 package org.branchgraph.bench;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.ShardStatus;
@@ -32,7 +33,7 @@ final class CacheShare {
             .count();
     if (over > 0 || limitsBytes.isEmpty()) {
       findings.add(
-          "%d nodes may keep more than cache_share allows; start them with %s"
+          "%s nodes may keep more than cache_share allows; start them with %s"
               .formatted(over, nodeOption(graph, share)));
     }
   }
@@ -52,7 +53,9 @@ final class CacheShare {
     held.forEach(
         (node, part) -> {
           if (part > TIMES_AN_EVEN_SHARE_MAX * even) {
-            findings.add("%s holds %.1f times an even share of main".formatted(node, part / even));
+            findings.add(
+                String.format(
+                    Locale.ROOT, "%s holds %.1f times an even share of main", node, part / even));
           }
         });
   }

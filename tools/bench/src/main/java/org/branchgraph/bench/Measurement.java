@@ -172,7 +172,8 @@ final class Measurement {
     Tasks.sleepUntil(tally.from());
     long clientCpu = ownCpuNanos();
     sample.run();
-    progress.accept("Measuring for %.0f s from %s".formatted(tally.seconds(), Instant.now()));
+    progress.accept(
+        String.format(Locale.ROOT, "Measuring for %.0f s from %s", tally.seconds(), Instant.now()));
     Double killAt = workload.killNodeAtSecond();
     if (killAt != null) {
       sampleUntil(tally.from() + (long) (killAt * 1e9), traffic, sample);

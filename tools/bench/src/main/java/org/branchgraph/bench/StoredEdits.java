@@ -135,7 +135,7 @@ final class StoredEdits {
     long found = props;
     if (props != expected.propsSet()) {
       findings.add(
-          "%s holds the last acknowledged value of %d props of %d"
+          "%s holds the last acknowledged value of %s props of %s"
               .formatted(branch, props, expected.propsSet()));
     }
     for (Kind kind : Kind.values()) {
@@ -143,7 +143,7 @@ final class StoredEdits {
       if (stored.count(kind) != expected.count(kind)) {
         String name = kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         findings.add(
-            "%s holds %d %s, but %d were acknowledged"
+            "%s holds %s %s, but %s were acknowledged"
                 .formatted(branch, stored.count(kind), name, expected.count(kind)));
       }
     }

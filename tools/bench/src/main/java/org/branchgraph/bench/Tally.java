@@ -200,11 +200,11 @@ final class Tally {
     List<String> misses = new ArrayList<>();
     for (Kind kind : LIMITED) {
       if (slow.get(kind.ordinal()) * 100 > count(kind)) {
-        misses.add("%s p99 %.0f ms".formatted(nameOf(kind), millis(kind, 99)));
+        misses.add(String.format(Locale.ROOT, "%s p99 %.0f ms", nameOf(kind), millis(kind, 99)));
       }
     }
     if (get(Max.LAG_NANOS) > LAG_LIMIT_NANOS) {
-      misses.add("lag %.1f s".formatted(get(Max.LAG_NANOS) / 1e9));
+      misses.add(String.format(Locale.ROOT, "lag %.1f s", get(Max.LAG_NANOS) / 1e9));
     }
     long refused = get(Sum.REFUSED);
     if (refused > 0 && refused >= REFUSED_SHARE_LIMIT * (refused + get(Sum.ANSWERED))) {

@@ -143,7 +143,7 @@ final class BranchCommand {
       long stamp = parent.forkMany(names, at.givenOn(parent), ttl).getFirst().forkedAt();
       String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
       output.result(
-          new Forked(names, from, stamp), "Forked %s from %s at %d.".formatted(what, from, stamp));
+          new Forked(names, from, stamp), "Forked %s from %s at %s.".formatted(what, from, stamp));
     }
   }
 
@@ -207,7 +207,7 @@ final class BranchCommand {
       }
       if (!errors.isEmpty()) {
         throw new Failure(
-            "deleted %d of %d branches. The others:%n%s"
+            "deleted %s of %s branches. The others:%n%s"
                 .formatted(
                     branches.size() - errors.size(),
                     branches.size(),

@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.branchgraph.server.Address;
 import org.branchgraph.server.Authorities;
@@ -69,11 +70,15 @@ final class CertsCommand implements Callable<Integer> {
     List<Path> issued = Credentials.issue(dir, hosts.stream().map(Address::parse).toList());
     output.result(
         new Result(issued.stream().map(Path::toString).toList(), config.toString()),
-        """
+        String.format(
+            Locale.ROOT,
+            """
         Made certificates for %d hosts. Copy each folder under %s to its host, and pass it to
         `node --credentials`. Clients connect with %s, which holds the admin's token.
-        """
-            .formatted(issued.size(), dir.resolve("hosts"), config));
+        """,
+            issued.size(),
+            dir.resolve("hosts"),
+            config));
     return 0;
   }
 

@@ -37,7 +37,7 @@ final class DiffCommand extends BulkCommand {
     }
 
     String text() {
-      return "%d added, %d removed, %d changed".formatted(added, removed, changed);
+      return "%s added, %s removed, %s changed".formatted(added, removed, changed);
     }
   }
 

@@ -26,7 +26,7 @@ final class ExportCommand extends BulkCommand {
         result,
         String.format(
             Locale.ROOT,
-            "Exported %s and %s at stamp %d to %s.",
+            "Exported %s and %s at stamp %s to %s.",
             Words.entities(result.entities()),
             Words.count(result.links(), "link"),
             result.stamp(),

@@ -99,8 +99,11 @@ final class GcCommand {
       }
       if (!pass.getProblem().isEmpty()) {
         throw new Failure(
-            "the pass removed %,d entities, but did not finish: %s"
-                .formatted(dryRun ? 0 : pass.getCollected(), pass.getProblem()));
+            String.format(
+                Locale.ROOT,
+                "the pass removed %,d entities, but did not finish: %s",
+                dryRun ? 0 : pass.getCollected(),
+                pass.getProblem()));
       }
       output.result(Report.of(pass), dryRun ? listing(pass) : summary(pass));
       return 0;
@@ -160,11 +163,15 @@ final class GcCommand {
   private static String progress(Pass pass) {
     return switch (pass.getPhase()) {
       case QUEUED -> "waiting for the running pass to end";
-      case SCANNING -> "scanning: %,d links".formatted(pass.getLinks());
-      case MARKING -> "marking %,d links".formatted(pass.getLinks());
+      case SCANNING -> String.format(Locale.ROOT, "scanning: %,d links", pass.getLinks());
+      case MARKING -> String.format(Locale.ROOT, "marking %,d links", pass.getLinks());
       case SWEEPING ->
-          "sweeping: %,d of %,d branches, %,d entities"
-              .formatted(pass.getBranchesSwept(), pass.getBranches(), pass.getCollected());
+          String.format(
+              Locale.ROOT,
+              "sweeping: %,d of %,d branches, %,d entities",
+              pass.getBranchesSwept(),
+              pass.getBranches(),
+              pass.getCollected());
       case PRUNING, DONE, UNRECOGNIZED -> "finishing";
     };
   }
@@ -173,8 +180,10 @@ final class GcCommand {
     String deferred =
         pass.getDeferred() == 0
             ? ""
-            : " %,d more wait for an open transaction, or for a node that is down."
-                .formatted(pass.getDeferred());
+            : String.format(
+                Locale.ROOT,
+                " %,d more wait for an open transaction, or for a node that is down.",
+                pass.getDeferred());
     return String.format(
         Locale.ROOT,
         "Collected %s in %.1f s, %s.%s",
@@ -201,7 +210,10 @@ final class GcCommand {
   private static String listing(List<GarbageEntity> listed, long count, String note, String fate) {
     StringBuilder text = new StringBuilder();
     listed.forEach(entity -> text.append(entity.getBranch() + "\t" + entity.getId() + note + "\n"));
-    String cut = listed.size() < count ? "; the first %,d are listed".formatted(listed.size()) : "";
+    String cut =
+        listed.size() < count
+            ? String.format(Locale.ROOT, "; the first %,d are listed", listed.size())
+            : "";
     return text + Words.entities(count) + " " + fate + cut + ".\n";
   }
 
@@ -212,13 +224,14 @@ final class GcCommand {
       for (Removal removal : pass.getRemovalsList()) {
         List<String> ids = removal.getIdsList().stream().limit(IDS_SHOWN).toList();
         text.append(
-            "    %,d from %s@%d: %s%s\n"
-                .formatted(
-                    removal.getEntities(),
-                    removal.getBranch(),
-                    removal.getStampBefore(),
-                    String.join(" ", ids),
-                    ids.size() < removal.getEntities() ? " ..." : ""));
+            String.format(
+                Locale.ROOT,
+                "    %,d from %s@%s: %s%s\n",
+                removal.getEntities(),
+                removal.getBranch(),
+                removal.getStampBefore(),
+                String.join(" ", ids),
+                ids.size() < removal.getEntities() ? " ..." : ""));
       }
     }
     return text.toString();

@@ -123,7 +123,7 @@ final class MergeCommand implements Callable<Integer> {
 
   private String summary(MergeResult result, boolean stopped) {
     if (stopped) {
-      return "Conflicts: %d. Nothing was changed; settle them, or pass --prefer source|target."
+      return "Conflicts: %s. Nothing was changed; settle them, or pass --prefer source|target."
           .formatted(result.getConflictCount());
     }
     return "%s %s and %s of %s%s."

@@ -80,7 +80,7 @@ final class ReviveCommand extends ClientCommand {
         .formatted(
             revival.getKeptStamp() == 0
                 ? "recent commits"
-                : "the commits after %s (stamp %d)"
+                : "the commits after %s (stamp %s)"
                     .formatted(
                         Instant.ofEpochMilli(revival.getKeptUnixMillis()), revival.getKeptStamp()),
             String.join(", ", branches.subList(0, named)),

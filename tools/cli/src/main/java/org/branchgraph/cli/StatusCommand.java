@@ -81,7 +81,7 @@ final class StatusCommand extends ClientCommand {
   private String summary(ClusterStatus status) {
     StringBuilder text = new StringBuilder(verdict(status));
     text.append(
-        ": %s, %s of %s, %s, retention %s, lag %d ms\n"
+        ": %s, %s of %s, %s, retention %s, lag %s ms\n"
             .formatted(
                 Words.count(status.getNodesCount(), "node"),
                 Words.count(
@@ -94,7 +94,7 @@ final class StatusCommand extends ClientCommand {
     List<String> problems = status.getProblemsList();
     problems.stream().limit(rowsMax()).forEach(line -> text.append("  ! " + line + "\n"));
     if (problems.size() > rowsMax()) {
-      text.append("  ! and %d more; see --all\n".formatted(problems.size() - rowsMax()));
+      text.append("  ! and %s more; see --all\n".formatted(problems.size() - rowsMax()));
     }
     return text.toString();
   }
@@ -202,7 +202,7 @@ final class StatusCommand extends ClientCommand {
   }
 
   private static String section(TextTable table, int shown, int total, String things) {
-    String rest = "%d %s are not listed; see --all\n".formatted(total - shown, things);
+    String rest = "%s %s are not listed; see --all\n".formatted(total - shown, things);
     return "\n" + (shown > 0 ? table.toString() : "") + (shown < total ? rest : "");
   }
 

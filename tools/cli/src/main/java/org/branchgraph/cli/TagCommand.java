@@ -35,7 +35,7 @@ final class TagCommand {
         tagged.tag(name, stamp);
       }
       output.result(
-          new Row(name, stamp), "%s@%s is stamp %d.".formatted(tagged.name(), name, stamp));
+          new Row(name, stamp), "%s@%s is stamp %s.".formatted(tagged.name(), name, stamp));
     }
   }
 

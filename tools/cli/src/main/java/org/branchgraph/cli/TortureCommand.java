@@ -215,12 +215,12 @@ final class TortureCommand implements Callable<Integer> {
       promises.put(promise.toString(), new Cases(judged, broken));
       String result = judged == 0 ? "not tested" : broken == 0 ? "held" : broken + " broken";
       text.append(
-          "%-2s %-18s %8d judged  %-12s %s%n"
+          "%-2s %-18s %8s judged  %-12s %s%n"
               .formatted(promise.guarantee(), promise, judged, result, promise.statement()));
     }
     text.append('\n');
-    counts.forEach((kind, count) -> text.append("%-18s %d%n".formatted(kind, count)));
-    text.append("%-18s %d%n".formatted("weak_lag_ms_max", verdict.lagMax().toMillis()));
+    counts.forEach((kind, count) -> text.append("%-18s %s%n".formatted(kind, count)));
+    text.append("%-18s %s%n".formatted("weak_lag_ms_max", verdict.lagMax().toMillis()));
     violations.forEach(violation -> text.append("BROKEN ").append(violation).append('\n'));
     text.append(verdict.passed() ? "No promise was broken." : "Failed, with seed " + seed + ".");
     output.result(

@@ -58,7 +58,7 @@ final class Transfer {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%s %s up to stamp %d: %s, in %.1f s.",
+            "%s %s up to stamp %s: %s, in %.1f s.",
             verb,
             branches.size() == 1 ? branches.getFirst() : branches.size() + " branches",
             stamp,

@@ -91,7 +91,7 @@ final class DelimitedFile implements Table {
     if (!layout.fits(line)) {
       throw file.error(
           line.number(),
-          ("%d cells, where line %d has %d; check --delimiter and --quotes, and remove lines that"
+          ("%s cells, where line %s has %s; check --delimiter and --quotes, and remove lines that"
                   + " are no part of the table, or pass --skip-lines for those above it")
               .formatted(line.cells().size(), layout.line(), Cells.width(layout.titles())));
     }

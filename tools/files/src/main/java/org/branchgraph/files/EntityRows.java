@@ -65,7 +65,7 @@ final class EntityRows {
     boolean continues = repeats && sheet.spansRows;
     if (repeats && !continues && !without(entity, farEnd).equals(without(firstInFile, farEnd))) {
       throw new BadValue(
-          "the id %s has other values at line %d; %s",
+          "the id %s has other values at line %s; %s",
           quote(entity.id()),
           first.line(),
           farEnd.isEmpty()

@@ -40,7 +40,7 @@ final class Header {
     this.written = options.columns.isEmpty() || options.header ? written : options.columns;
     if (this.written.size() != written.size()) {
       throw new BadValue(
-          "%d cells, where --columns names %d", written.size(), options.columns.size());
+          "%s cells, where --columns names %s", written.size(), options.columns.size());
     }
     this.written.forEach(title -> columns.add(Column.parse(title, file.kind())));
     for (String title : file.partition().keySet()) {
@@ -145,7 +145,7 @@ final class Header {
   void leaveOutRowNumbers(int index) {
     Column column = columns.get(index);
     if (column.isOpen() && !column.isEnd() && column.title.equals(written.get(index))) {
-      notes.add("column %d has no name, and is left out as row numbers".formatted(index + 1));
+      notes.add("column %s has no name, and is left out as row numbers".formatted(index + 1));
       column.ignore();
     }
   }
@@ -194,7 +194,7 @@ final class Header {
               && !column.name.isEmpty()
               && !seen.add(column.name))) {
         throw new BadValue(
-            "the column %s comes twice; pass --rename %d=NAME or --ignore-column %d",
+            "the column %s comes twice; pass --rename %s=NAME or --ignore-column %s",
             quote(column.title), i + 1, i + 1);
       }
     }

@@ -207,7 +207,7 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
       if (width == Cells.width(titles) && !title) {
         throw file.error(
             above.number(),
-            "%s stands above the header, and may be a row; move it down, or pass --skip-lines %d"
+            "%s stands above the header, and may be a row; move it down, or pass --skip-lines %s"
                 .formatted(text(above), line() - 1));
       }
     }
@@ -216,7 +216,7 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
         && IntStream.range(0, titles.size()).noneMatch(this::namesNumbers)) {
       throw file.error(
           line(),
-          "%s looks like data; pass --no-header if it is, or --skip-lines %d if it is the header"
+          "%s looks like data; pass --no-header if it is, or --skip-lines %s if it is the header"
               .formatted(text(lines.get(start)), line() - 1));
     }
   }

@@ -119,7 +119,7 @@ final class ParquetFile implements Table {
     long size = Math.max(0, Math.ceilDiv(bound("stop") - bound("start"), bound("step")));
     if (size != rows && !file.options().ignoredColumns.contains(name)) {
       throw new BadValue(
-          "the index %s is for %d rows, and the file has %d; write it as a column, or pass --ignore-column",
+          "the index %s is for %s rows, and the file has %s; write it as a column, or pass --ignore-column",
           quote(name), size, rows);
     }
   }

@@ -136,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     Readiness readiness = new Readiness(Config.load(clientConfig()));
     if (!Poll.until(limit, () -> readiness.isHealthy(0))) {
       throw new IllegalStateException(
-          "the cluster is not healthy after %d s: %s"
+          "the cluster is not healthy after %s s: %s"
               .formatted(limit.toSeconds(), readiness.obstacle()));
     }
   }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -41,12 +42,13 @@ final class ChunkFiles {
     byte[] bytes = chunk.bytes().toByteArray();
     String branch = run.getName().replaceAll("[^A-Za-z0-9_.-]", "_");
     String name =
-        "%03d-%019d-%s-%s"
-            .formatted(
-                wave,
-                run.getStops(run.getStopsCount() - 1),
-                branch.substring(0, Math.min(branch.length(), NAME_CHARACTERS_MAX)),
-                UUID.nameUUIDFromBytes(bytes).toString().replace("-", ""));
+        String.format(
+            Locale.ROOT,
+            "%03d-%019d-%s-%s",
+            wave,
+            run.getStops(run.getStopsCount() - 1),
+            branch.substring(0, Math.min(branch.length(), NAME_CHARACTERS_MAX)),
+            UUID.nameUUIDFromBytes(bytes).toString().replace("-", ""));
     try {
       Path partial = Files.createTempFile(Files.createDirectories(folder), ".", ".partial");
       Files.write(partial, bytes, WRITE, SYNC);

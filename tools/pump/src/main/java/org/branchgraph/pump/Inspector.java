@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -74,7 +75,7 @@ public final class Inspector {
     Map<String, Digest> digests = new LinkedHashMap<>();
     for (NamedSnapshot named : snapshots) {
       DigestPage sum = sums.getOrDefault(named.getSnapshot(), DigestPage.getDefaultInstance());
-      String hex = "%016x%016x".formatted(sum.getHigh(), sum.getLow());
+      String hex = String.format(Locale.ROOT, "%016x%016x", sum.getHigh(), sum.getLow());
       long stamp = named.getSnapshot().getStamp();
       digests.put(named.getName(), new Digest(hex, sum.getEntities(), sum.getLinks(), stamp));
     }

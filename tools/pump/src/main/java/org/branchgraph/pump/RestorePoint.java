@@ -78,7 +78,7 @@ final class RestorePoint {
   private void requireSuperseded(Run unlisted) {
     Goal goal = goals.get(unlisted.getName());
     if (goal != null && goal.entry.getStamp() == RunChains.end(unlisted)) {
-      throw Restore.notWhole("the manifest of stamp %d is missing", RunChains.end(unlisted));
+      throw Restore.notWhole("the manifest of stamp %s is missing", RunChains.end(unlisted));
     }
   }
 

@@ -85,7 +85,7 @@ final class RunChains {
     if (!entry.getName().isEmpty()
         && runsOf(entry.getBranch()).stream().noneMatch(run -> end(run) == entry.getStamp())) {
       throw Restore.notWhole(
-          "files of %s are missing, of stamp %d or of a backup that it goes on from",
+          "files of %s are missing, of stamp %s or of a backup that it goes on from",
           name, entry.getStamp());
     }
     List<Point> kept = new ArrayList<>();
@@ -97,7 +97,7 @@ final class RunChains {
         wantedOf(point.branch).add(point.stamp);
       } else if (complete) {
         throw Restore.notWhole(
-            "the files with stamp %d, a tag or a merge base of %s, are missing", point.stamp, name);
+            "the files with stamp %s, a tag or a merge base of %s, are missing", point.stamp, name);
       }
     }
   }

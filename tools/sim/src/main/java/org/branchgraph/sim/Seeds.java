@@ -62,7 +62,7 @@ public final class Seeds {
   private static String summary(List<AssertionError> failures, int count) {
     StringBuilder text = new StringBuilder();
     text.append(
-        "%d of %d seeds failed; replay one with -Dsim.seed=N".formatted(failures.size(), count));
+        "%s of %s seeds failed; replay one with -Dsim.seed=N".formatted(failures.size(), count));
     for (AssertionError failure : failures.subList(0, Math.min(FAILURES_SHOWN, failures.size()))) {
       String line = String.valueOf(failure.getMessage()).replaceAll("\\s+", " ");
       text.append("\n  ").append(line, 0, Math.min(CHARACTERS_SHOWN, line.length()));

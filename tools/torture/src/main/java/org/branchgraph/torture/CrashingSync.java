@@ -131,7 +131,7 @@ final class CrashingSync {
     stage
         .progress()
         .accept(
-            "Applying %d chunks, shuffled and repeated, through %d crashes"
+            "Applying %s chunks, shuffled and repeated, through %s crashes"
                 .formatted(deck.size(), crashes));
     var applied = new AtomicLong();
     throughCrashes(

@@ -28,7 +28,7 @@ record Moments(Router router) {
         moments.stream().mapToLong(Moment::getFirstAfter).reduce(Long.MAX_VALUE, Math::min);
     if (firstAfter < lastBefore) {
       throw INVALID_ARGUMENT.because(
-          "no stamp holds just the commits up to that time, since a shard had a new leader; stamp %d lacks the last of them, and %d has later ones too"
+          "no stamp holds just the commits up to that time, since a shard had a new leader; stamp %s lacks the last of them, and %s has later ones too"
               .formatted(time, lastBefore));
     }
     return lastBefore;

@@ -96,7 +96,7 @@ public final class Draft implements Catalog.Update {
     int rows = base.rowCount() - base.covered(Receipts.TABLE.path(""), true).size();
     if (rows + changes.size() >= ROWS_MAX && base.covered(path, false).isEmpty()) {
       throw INVALID_ARGUMENT.because(
-          "the catalog has its limit of %d rows for nodes with this heap. A branch takes two, a tag one, and a deleted branch one until a retention has passed; wait, delete some, or give the nodes larger heaps"
+          "the catalog has its limit of %s rows for nodes with this heap. A branch takes two, a tag one, and a deleted branch one until a retention has passed; wait, delete some, or give the nodes larger heaps"
               .formatted(ROWS_MAX));
     }
   }

@@ -128,7 +128,7 @@ final class Admission {
 
   private String foundingProgress() {
     return isConvener()
-        ? "; %d of %d founders are here".formatted(greeters.size(), settings.founders())
+        ? "; %s of %s founders are here".formatted(greeters.size(), settings.founders())
         : "";
   }
 

@@ -97,7 +97,7 @@ public final class ClusterApi {
     long staying = Roster.staying(update).stream().filter(other -> !other.equals(node)).count();
     if (!request.getCancel() && staying < replicas) {
       throw INVALID_ARGUMENT.because(
-          "without '%s' there would be %d nodes for %d replicas; add a node first"
+          "without '%s' there would be %s nodes for %s replicas; add a node first"
               .formatted(node.getName(), staying, replicas));
     }
     Roster.put(update, node.toBuilder().setRetiring(!request.getCancel()));
@@ -114,7 +114,7 @@ public final class ClusterApi {
     long at = request.getAt() == 0 ? SplitPoints.middle(shard) : request.getAt();
     if (at <= shard.getFrom() || at >= shard.getTo()) {
       throw INVALID_ARGUMENT.because(
-          "position %d does not lie inside %s".formatted(at, Groups.name(shard.getId())));
+          "position %s does not lie inside %s".formatted(at, Groups.name(shard.getId())));
     }
     Changes.split(update, at);
   }

@@ -85,7 +85,7 @@ final class Plan {
     if (!Copysets.areRecorded(census.view, sets)) {
       steps.add(
           new Step(
-              "Grouping the nodes in %d copysets".formatted(sets.size()),
+              "Grouping the nodes in %s copysets".formatted(sets.size()),
               view -> true,
               update -> Copysets.record(update, sets)));
     }

@@ -38,7 +38,7 @@ public final class Policy {
     }
     if (founders > 0 && founders < replicas) {
       throw INVALID_ARGUMENT.because(
-          "%d replicas need as many nodes, but the cluster would start with %d"
+          "%s replicas need as many nodes, but the cluster would start with %s"
               .formatted(replicas, founders));
     }
     long retention = rules.getRetentionMillis();

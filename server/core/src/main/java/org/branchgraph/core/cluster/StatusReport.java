@@ -206,7 +206,7 @@ final class StatusReport {
   }
 
   private String refusals(NodeRow node, NodeReport report) {
-    return "%s (%d, last at %s)"
+    return "%s (%s, last at %s)"
         .formatted(node.getName(), report.getRefusals(), time(census.view, report.getRefusedAt()));
   }
 
@@ -241,7 +241,7 @@ final class StatusReport {
       long minutes = waits.minutesIfOverdue(group);
       if (group.change != null && minutes > 0) {
         overdue.add(
-            "%s (%s for %d min)"
+            "%s (%s for %s min)"
                 .formatted(Groups.name(group.id()), describe(group.change), minutes));
       }
     }
@@ -253,7 +253,7 @@ final class StatusReport {
     for (NodeRow node : census.nodes()) {
       long minutes = waits.minutesIfOverdue(census, node);
       if (minutes > 0) {
-        overdue.add("%s (no replica has left for %d min)".formatted(node.getName(), minutes));
+        overdue.add("%s (no replica has left for %s min)".formatted(node.getName(), minutes));
       }
     }
     return overdue;

@@ -193,7 +193,7 @@ final class PassRun {
   private long overflow(int workers) {
     if (workers >= fences.poll().answered().size()) {
       throw INVALID_ARGUMENT.because(
-          "the graph's links do not fit in the memory of the %d nodes that answer; %s"
+          "the graph's links do not fit in the memory of the %s nodes that answer; %s"
               .formatted(workers, "add nodes, or give them larger heaps"));
     }
     return workers * budget.markBytes() * 3 / 2;
@@ -215,7 +215,7 @@ final class PassRun {
     }
     if (!failures.isEmpty()) {
       throw UNAVAILABLE.because(
-          "%d branches were not swept: %s"
+          "%s branches were not swept: %s"
               .formatted(failures.size(), failures.getFirst().getMessage()));
     }
   }

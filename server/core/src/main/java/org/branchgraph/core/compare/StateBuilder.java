@@ -3,6 +3,7 @@ package org.branchgraph.core.compare;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
@@ -38,8 +39,13 @@ final class StateBuilder {
       return state.addAllProps(props).build();
     }
     String summary =
-        "%d of %d bytes in all, with hash %016x%016x"
-            .formatted(body.size().count(), body.size().bytes(), hash.high(), hash.low());
+        String.format(
+            Locale.ROOT,
+            "%s of %s bytes in all, with hash %016x%016x",
+            body.size().count(),
+            body.size().bytes(),
+            hash.high(),
+            hash.low());
     return state
         .setSummarized(true)
         .addProps(

@@ -51,7 +51,7 @@ public final class Limits {
   public static void checkName(String what, String name) {
     if (!fitsName(name)) {
       throw INVALID_ARGUMENT.because(
-          "the %s '%s' has %d bytes, and the limit is %d"
+          "the %s '%s' has %s bytes, and the limit is %s"
               .formatted(
                   what, Ascii.truncate(name, 40, "..."), Utf8.encodedLength(name), NAME_BYTES_MAX));
     }
@@ -69,11 +69,11 @@ public final class Limits {
   public static void checkGrowth(String id, PropsSize before, PropsSize after) {
     if (after.bytes() > Math.max(before.bytes(), PROPS_BYTES_MAX)) {
       throw INVALID_ARGUMENT.because(
-          "the props of '%s' would be too large: %d bytes, and the limit is 16 MiB; split them over entities"
+          "the props of '%s' would be too large: %s bytes, and the limit is 16 MiB; split them over entities"
               .formatted(id, after.bytes()));
     } else if (after.count() > Math.max(before.count(), PROPS_MAX)) {
       throw INVALID_ARGUMENT.because(
-          "the props of '%s' would be too many: %d, and the limit is 50,000; split them over entities"
+          "the props of '%s' would be too many: %s, and the limit is 50,000; split them over entities"
               .formatted(id, after.count()));
     }
   }
@@ -121,7 +121,7 @@ public final class Limits {
     checkId(id);
     if (content.size() > CONTENT_BYTES_MAX) {
       throw INVALID_ARGUMENT.because(
-          "the content of '%s' has %d bytes, and the limit is 16 MiB; split it over entities"
+          "the content of '%s' has %s bytes, and the limit is 16 MiB; split it over entities"
               .formatted(id, content.size()));
     }
   }

@@ -121,7 +121,7 @@ final class Conflicts {
     }
     return state.getContentSize() == 0
         ? ABSENT
-        : "%d bytes with hash %s"
+        : "%s bytes with hash %s"
             .formatted(
                 state.getContentSize(),
                 HexFormat.of().formatHex(state.getContentHash().toByteArray(), 0, 4));

@@ -195,7 +195,7 @@ public final class Account implements AutoCloseable {
       throw UNAVAILABLE.because("the request has ended");
     } else if (withTransaction() + more > budget.accountLimit()) {
       throw INVALID_ARGUMENT.because(
-          "this needs more than the %d MiB that a node with this heap has for one request; split or narrow it, or give the nodes larger heaps"
+          "this needs more than the %s MiB that a node with this heap has for one request; split or narrow it, or give the nodes larger heaps"
               .formatted(budget.accountLimit() >> 20));
     }
   }

@@ -29,7 +29,7 @@ public final class FailingJobs {
       streaks.put(job, new Streak(nanos, nanos, null));
     } else if (nanos - streak.loggedNanos() >= PATIENCE_NANOS) {
       String complaint =
-          "%s (for %d min: %s)"
+          "%s (for %s min: %s)"
               .formatted(
                   nameOf(job),
                   (nanos - streak.sinceNanos()) / PATIENCE_NANOS,

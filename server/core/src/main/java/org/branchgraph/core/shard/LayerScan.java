@@ -358,7 +358,7 @@ final class LayerScan {
   private void requireRoomForHistory(int versions) {
     if (versions > 1 && bytes + (long) versions * VERSION_OVERHEAD_BYTES > HISTORY_BYTES_MAX) {
       throw Failure.Kind.INVALID_ARGUMENT.because(
-          "one record's versions take over %d MiB, more than this node can send; give it a larger heap"
+          "one record's versions take over %s MiB, more than this node can send; give it a larger heap"
               .formatted(HISTORY_BYTES_MAX >> 20));
     }
   }

@@ -107,12 +107,12 @@ record Arrival(CatalogView catalog, Delivery delivery, String key) {
       case Verdict.Early() ->
           status(
               RunStatus.State.EARLY,
-              "%s is waiting for the set that brings stamp %d"
+              "%s is waiting for the set that brings stamp %s"
                   .formatted(what, run().getBaseStamp()));
       case Verdict.Owed _, Verdict.Extend _, Verdict.Found _ ->
           status(
               RunStatus.State.INCOMPLETE,
-              "%s is waiting for more chunks of stamp %d; %d are in"
+              "%s is waiting for more chunks of stamp %s; %s are in"
                   .formatted(what, Runs.stamp(run()), received().size()));
     };
   }

@@ -68,7 +68,7 @@ final class ChunkFormat {
     int format = ChunkHead.format(bytes);
     if (format < 1 || format > FORMAT) {
       throw INVALID_ARGUMENT.because(
-          "%s has chunk format %d, and this release knows only up to %d; upgrade this cluster"
+          "%s has chunk format %s, and this release knows only up to %s; upgrade this cluster"
               .formatted(label, format, FORMAT));
     }
     if (!ChunkHead.matches(bytes)) {

@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import com.google.protobuf.ByteString;
+import java.util.Locale;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -41,7 +42,10 @@ public final class Markers {
   }
 
   public static ByteString key(GlobalBranch branch) {
-    return Keys.of(Keys.ROOT, Part.MERGED, "%016x.%x".formatted(branch.cluster(), branch.id()));
+    return Keys.of(
+        Keys.ROOT,
+        Part.MERGED,
+        String.format(Locale.ROOT, "%016x.%x", branch.cluster(), branch.id()));
   }
 
   public static Version of(GlobalSnapshot merged) {

@@ -113,7 +113,7 @@ final class Planner {
       if (since != 0 && subject.goal != 0 && had) {
         if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
           throw EXPIRED.because(
-              "stamp %d of '%s' is no longer kept; export without --since"
+              "stamp %s of '%s' is no longer kept; export without --since"
                   .formatted(since, branch.getName()));
         }
         note(Runs.identity(cluster, branch), branch.getName(), List.of(since));

@@ -58,8 +58,8 @@ sealed interface Verdict {
     boolean baseMissing = verdict instanceof Early && Runs.continues(run);
     if (baseMissing && mirror != null && sameBranch && mirror.last() > run.getBaseStamp()) {
       return new Overtaken(
-          ("'%s' is at stamp %d, and does not hold this set's base %d; export again with"
-                  + " --since %2$d")
+          ("'%s' is at stamp %s, and does not hold this set's base %s; export again with"
+                  + " --since %2$s")
               .formatted(name, mirror.last(), run.getBaseStamp()));
     }
     return verdict;

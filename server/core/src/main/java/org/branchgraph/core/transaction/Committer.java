@@ -114,7 +114,7 @@ final class Committer {
       int bytes = parts.get(i).request().getSerializedSize();
       if (bytes > PART_BYTES_MAX) {
         throw INVALID_ARGUMENT.because(
-            "the commit writes %d MiB to one shard, and the limit is %d; split it"
+            "the commit writes %s MiB to one shard, and the limit is %s; split it"
                 .formatted(bytes >> 20, PART_BYTES_MAX >> 20));
       }
     }

@@ -54,7 +54,7 @@ public record View(List<Layer> layers) {
       }
     }
     throw INVALID_ARGUMENT.because(
-        "the mirror '%s' has no snapshot at stamp %d; it has only those that a sync brought"
+        "the mirror '%s' has no snapshot at stamp %s; it has only those that a sync brought"
             .formatted(branch.getName(), stamp));
   }
 

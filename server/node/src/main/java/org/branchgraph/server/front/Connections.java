@@ -129,7 +129,7 @@ final class Connections {
         return;
       } else if (!places.tryAcquire()) {
         throw UNAVAILABLE.because(
-            "this node has its limit of %d connections of clients; use fewer, or another node"
+            "this node has its limit of %s connections of clients; use fewer, or another node"
                 .formatted(max));
       }
       admitted = true;

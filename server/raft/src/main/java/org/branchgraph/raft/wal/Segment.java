@@ -70,7 +70,7 @@ record Segment(Folder folder, String name, Folder.File file, int salt, boolean p
     int version = header.getInt();
     if (version != FORMAT_VERSION) {
       throw new IOException(
-          "%s has log format %d, and this release reads only %d; run the release that wrote it"
+          "%s has log format %s, and this release reads only %s; run the release that wrote it"
               .formatted(path, version, FORMAT_VERSION));
     }
     return header.getInt();

@@ -2,6 +2,7 @@ package org.branchgraph.raft.wal;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,12 +37,27 @@ final class Segments implements Closeable {
 
   void open() throws IOException {
     for (String name : folder.mount()) {
-      if (name.matches("[0-9]{10}\\" + IN_USE)) {
-        inUse.put(Integer.parseInt(name, 0, 10, 10), Segment.open(folder, name));
+      if (name.endsWith(IN_USE)) {
+        inUse.put(numberIn(name), Segment.open(folder, name));
       } else if (name.endsWith(SPARE)) {
         folder.delete(name);
       }
     }
+  }
+
+  /** Release 0.2.0 named segments in the digits of its locale. */
+  private int numberIn(String name) throws IOException {
+    if (!name.matches("\\p{Nd}{10}\\" + IN_USE)) {
+      throw new IOException(
+          folder.pathOf(name)
+              + " is not named by ten digits; rename it, or start in the locale that wrote it");
+    }
+    int number = Integer.parseInt(name, 0, 10, 10);
+    Segment namesake = inUse.get(number);
+    if (namesake != null) {
+      throw new IOException(namesake.path() + " has the same number as " + name);
+    }
+    return number;
   }
 
   NavigableMap<Integer, Segment> inUse() {
@@ -58,7 +74,7 @@ final class Segments implements Closeable {
         // There is no time to lay it out, so it grows as it is written.
         spare = Segment.create(folder, spareName(), newSalt(), 0);
       }
-      segment = spare.renamed("%010d%s".formatted(number, IN_USE));
+      segment = spare.renamed(String.format(Locale.ROOT, "%010d%s", number, IN_USE));
       inUse.put(number, segment);
     }
     return segment;

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.world;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -58,7 +59,7 @@ public final class World {
     try {
       world.play(script);
     } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError("seed %d, %s: %s".formatted(seed, world, e), e);
+      throw new AssertionError("seed %s, %s: %s".formatted(seed, world, e), e);
     }
     return world.trace;
   }
@@ -141,7 +142,7 @@ public final class World {
     long limit = millis() + limitMillis;
     while (!condition.getAsBoolean()) {
       if (millis() > limit) {
-        throw new AssertionError("waited %d ms in vain for: %s".formatted(limitMillis, what));
+        throw new AssertionError("waited %s ms in vain for: %s".formatted(limitMillis, what));
       }
       sleep(Math.max(POLL_MILLIS, limitMillis / 500));
     }
@@ -181,6 +182,6 @@ public final class World {
 
   @Override
   public String toString() {
-    return "at %.4f s on %s".formatted(nanos / 1e9, running);
+    return String.format(Locale.ROOT, "at %.4f s on %s", nanos / 1e9, running);
   }
 }

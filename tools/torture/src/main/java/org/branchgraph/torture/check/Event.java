@@ -85,7 +85,7 @@ public sealed interface Event {
 
     @Override
     public String toString() {
-      return "%s transaction %d on %s".formatted(level.name().toLowerCase(Locale.ROOT), id, branch);
+      return "%s transaction %s on %s".formatted(level.name().toLowerCase(Locale.ROOT), id, branch);
     }
   }
 

@@ -53,13 +53,13 @@ final class Ordering {
     Set<String> taken = new HashSet<>();
     for (Txn txn : history.all(Txn.class).filter(Txn::wrote).toList()) {
       if (!taken.add(txn.stamp() + txn.branch())) {
-        tally.fail(Promise.STAMPS, "%s shares stamp %d with another".formatted(txn, txn.stamp()));
+        tally.fail(Promise.STAMPS, "%s shares stamp %s with another".formatted(txn, txn.stamp()));
       }
       long floor = Math.max(txn.snapshot(), own.highestBefore(txn));
       tally.judge(
           Promise.STAMPS,
           txn.stamp() > floor,
-          () -> "%s got stamp %d after its client saw %d".formatted(txn, txn.stamp(), floor));
+          () -> "%s got stamp %s after its client saw %s".formatted(txn, txn.stamp(), floor));
     }
   }
 
@@ -103,7 +103,7 @@ final class Ordering {
           && txn.snapshot() < synced.getValue()) {
         tally.fail(
             Promise.MIRRORS,
-            "%s read at %d after a sync to %d".formatted(txn, txn.snapshot(), synced.getValue()));
+            "%s read at %s after a sync to %s".formatted(txn, txn.snapshot(), synced.getValue()));
       }
     }
   }

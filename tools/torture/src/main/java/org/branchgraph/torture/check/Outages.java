@@ -35,7 +35,7 @@ final class Outages {
         .filter(fault -> overlaps(fault.began(), fault.ended(), txn))
         .map(
             fault ->
-                ", %d ms into %s"
+                ", %s ms into %s"
                     .formatted((txn.began() - fault.began()) / 1_000_000, fault.description()))
         .collect(Collectors.joining("", txn + " (through " + txn.client(), ")"));
   }

@@ -39,7 +39,7 @@ final class Snapshots {
               ? txn.snapshot() == txn.demanded()
               : txn.snapshot() >= txn.demanded(),
           () ->
-              "%s asked for stamp %d and read at %d"
+              "%s asked for stamp %s and read at %s"
                   .formatted(txn, txn.demanded(), txn.snapshot()));
     }
     for (Read read : txn.reads()) {
@@ -50,7 +50,7 @@ final class Snapshots {
             writer != null && writer.id() != txn.id() && writer.outcome() != Outcome.COMMITTED;
         tally.fail(
             isDirty ? Promise.OUTCOMES : promiseOf(txn),
-            "%s read %s at %d and got %s, not %s"
+            "%s read %s at %s and got %s, not %s"
                 .formatted(
                     txn, read.cell(), txn.snapshot(), describe(read.value()), describe(expected)));
         return;
@@ -75,7 +75,7 @@ final class Snapshots {
     if (writer == null) {
       return value == 0 ? "nothing" : "the unknown value " + value;
     }
-    return "the write of %s (%s, stamp %d)".formatted(writer, writer.outcome(), writer.stamp());
+    return "the write of %s (%s, stamp %s)".formatted(writer, writer.outcome(), writer.stamp());
   }
 
   private void checkNeverDangles(Dependency needs) {

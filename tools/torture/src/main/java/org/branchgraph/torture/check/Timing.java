@@ -125,6 +125,6 @@ final class Timing {
     tally.judge(
         promise,
         held,
-        () -> "%s %s %d ms".formatted(outages.describe(txn), what, nanos / 1_000_000));
+        () -> "%s %s %s ms".formatted(outages.describe(txn), what, nanos / 1_000_000));
   }
 }

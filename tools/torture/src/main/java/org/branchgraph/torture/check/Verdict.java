@@ -95,7 +95,7 @@ public record Verdict(
                 tally.judge(
                     Promise.PROGRESS,
                     counts.getOrDefault(kind, 0L) >= least,
-                    () -> "%d %s, of at least %d".formatted(counts.get(kind), kind, least)));
+                    () -> "%s %s, of at least %s".formatted(counts.get(kind), kind, least)));
     for (Promise promise : demands.tested()) {
       tally.judge(
           Promise.PROGRESS, tally.judged.containsKey(promise), () -> "nothing tested " + promise);
@@ -121,7 +121,7 @@ public record Verdict(
         promise,
         allowed,
         () ->
-            "%s was %s, and showed %d of its %d records"
+            "%s was %s, and showed %s of its %s records"
                 .formatted(census.group(), census.standing(), census.found(), census.size()));
   }
 

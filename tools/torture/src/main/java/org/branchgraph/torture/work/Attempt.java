@@ -161,7 +161,7 @@ final class Attempt {
 
   private void surprise(String what) {
     recorder.surprise(
-        "%s transaction %d on %s through %s: %s".formatted(level, id, branch, client, what));
+        "%s transaction %s on %s through %s: %s".formatted(level, id, branch, client, what));
   }
 
   private void record(Outcome outcome, long stamp) {

@@ -224,7 +224,7 @@ public final class Sweep {
   private void reportEndlessCycle(String member) {
     metEndlessCycle = true;
     pass.setProblem(
-        "the garbage around '%s' on branch '%s' has a cycle whose ids take over %d MiB; %s"
+        "the garbage around '%s' on branch '%s' has a cycle whose ids take over %s MiB; %s"
             .formatted(
                 member, branch.name(), terms.largeBytes() >> 20, "give the nodes larger heaps"));
   }
