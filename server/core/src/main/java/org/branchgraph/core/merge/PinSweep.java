@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -51,8 +52,12 @@ final class PinSweep {
   private final SetMultimap<Integer, BasePin> byTarget = LinkedHashMultimap.create();
   private final SetMultimap<String, BasePin> byPair = LinkedHashMultimap.create();
 
+  /** For each copy that is gone, the mirrors in which its branch goes on. */
+  private final SetMultimap<Integer, Integer> successors = HashMultimap.create();
+
   PinSweep(CatalogView catalog, long now) {
     this.catalog = catalog;
+    findSuccessors();
     recent = Math.max(catalog.horizon(), Ages.at(catalog, now).ago(GRACE));
     catalog
         .rows(Table.PINS, "")
@@ -87,6 +92,27 @@ final class PinSweep {
     for (BasePin pin : found) {
       if (!keptKeys.contains(pin.key()) && pin.equals(BasePin.in(update, pin.key()))) {
         pin.remove(update);
+      }
+    }
+  }
+
+  /** The first sync from a restored cluster replaces the original's mirrors by new ones. */
+  private void findSuccessors() {
+    Descents descents = new Descents(catalog);
+    SetMultimap<GlobalBranch, Integer> continued = HashMultimap.create();
+    List<Branch> mirrors = catalog.branches().filter(Branch::getMirror).toList();
+    for (Branch mirror : mirrors) {
+      if (!isGone(mirror.getId())) {
+        descents
+            .of(mirror)
+            .getOwnList()
+            .forEach(own -> continued.put(GlobalBranch.of(own), mirror.getId()));
+      }
+    }
+    for (Branch mirror : mirrors) {
+      if (isGone(mirror.getId())) {
+        GlobalBranch last = GlobalBranch.of(descents.of(mirror).getOwnList().getLast());
+        successors.putAll(mirror.getId(), continued.get(last));
       }
     }
   }
@@ -133,7 +159,7 @@ final class PinSweep {
     holdForkPoints(held);
     SetMultimap<Integer, Integer> takers = takers();
     // If only one branch took a branch that is gone, any base that holds it is a newer one.
-    kept.removeIf(pin -> isGone(pin.source()) && takers.get(pin.source()).size() < 2);
+    kept.removeIf(pin -> hasEnded(pin.source()) && takers.get(pin.source()).size() < 2);
 
     Map<BasePin, Long> until = new HashMap<>();
     kept.forEach(pin -> until.put(pin, servesUntil(pin, takers.get(pin.source()))));
@@ -198,7 +224,7 @@ final class PinSweep {
   /** A branch that is gone is no base any more once its takers have it from each other. */
   private long servesUntil(BasePin pin, Set<Integer> takers) {
     long until = replacedAt(pin);
-    if (isGone(pin.source())) {
+    if (hasEnded(pin.source())) {
       for (BasePin later :
           Sets.filter(byTarget.get(pin.target()), each -> !isGone(each.source()))) {
         for (BasePin other : between(pin.source(), later.source())) {
@@ -218,11 +244,17 @@ final class PinSweep {
   }
 
   private long replacedAt(BasePin pin) {
-    return between(pin.source(), pin.target()).stream()
+    return Stream.concat(Stream.of(pin.source()), successors.get(pin.source()).stream())
+        .flatMap(source -> between(source, pin.target()).stream())
         .filter(later -> later.stamp() > pin.stamp())
         .mapToLong(BasePin::mergedAt)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Gone, with no mirror to bring more of it. */
+  private boolean hasEnded(int id) {
+    return isGone(id) && !successors.containsKey(id);
   }
 
   /** Deleted, and past restoring. */
