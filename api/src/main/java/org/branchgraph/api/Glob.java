@@ -15,7 +15,10 @@ public final class Glob {
   /** One test for each character, or null for a star. */
   private final List<@Nullable IntPredicate> tokens = new ArrayList<>();
 
+  private final String start;
+
   public Glob(String pattern) {
+    start = pattern.split("[*?\\[]", 2)[0];
     int[] text = pattern.codePoints().toArray();
     for (int i = 0; i < text.length; i++) {
       int character = text[i];
@@ -27,6 +30,11 @@ public final class Glob {
         tokens.add(character == '*' ? null : each -> character == '?' || each == character);
       }
     }
+  }
+
+  /** What every name that matches starts with. */
+  public String start() {
+    return start;
   }
 
   /** Goes back only to the last star, so no pattern takes more than quadratic time. */

@@ -3,18 +3,14 @@ package org.branchgraph.core.compare;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
-import org.branchgraph.api.Glob;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Published;
-import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
@@ -90,26 +86,7 @@ public final class Snapshots {
     if (patterns.isEmpty() || patterns.size() > PATTERNS_MAX) {
       throw INVALID_ARGUMENT.because("name from 1 to 100,000 branches, or use a glob such as '*'");
     }
-    CatalogView catalog = gateway.catalog().refresh(deadline);
-    Map<Integer, Branch> found = new LinkedHashMap<>();
-    for (String pattern : patterns) {
-      Limits.checkName("branch name", pattern);
-      Branch exact = catalog.branchNamed(pattern);
-      Glob glob = new Glob(pattern);
-      List<Branch> matches =
-          exact != null
-              ? List.of(exact)
-              : catalog
-                  .branchesAfter("")
-                  .filter(branch -> mirrors || !branch.getMirror() || pattern.contains("/"))
-                  .filter(branch -> glob.matches(branch.getName()))
-                  .toList();
-      if (matches.isEmpty()) {
-        throw NoBranch.named(pattern);
-      }
-      matches.forEach(branch -> found.putIfAbsent(branch.getId(), branch));
-    }
-    return List.copyOf(found.values());
+    return new NameSearch(gateway.catalog().refresh(deadline), deadline).match(patterns, mirrors);
   }
 
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */
