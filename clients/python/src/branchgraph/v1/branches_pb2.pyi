@@ -26,7 +26,7 @@ class AlterBranchRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "unconfirmed", "writers"]
     BEST_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FORKED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +39,7 @@ class BranchInfo(_message.Message):
     PARENT_ID_FIELD_NUMBER: _ClassVar[int]
     PARTNERS_FIELD_NUMBER: _ClassVar[int]
     REF_FIELD_NUMBER: _ClassVar[int]
+    UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     WRITERS_FIELD_NUMBER: _ClassVar[int]
     best_node: str
     expires_unix_millis: int
@@ -52,8 +53,9 @@ class BranchInfo(_message.Message):
     parent_id: int
     partners: _containers.RepeatedScalarFieldContainer[str]
     ref: str
+    unconfirmed: bool
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]

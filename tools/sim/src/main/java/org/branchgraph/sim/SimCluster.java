@@ -16,6 +16,8 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.log.SimReplication;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork;
 import org.branchgraph.sim.world.World;
 
 /** A whole cluster of real nodes in a simulated world. Use it from the world's script. */
@@ -31,6 +33,8 @@ public final class SimCluster {
 
   private static final long HEALING_MILLIS_MAX = 180_000;
   private static final long STATUS_PAUSE_MILLIS = 200;
+
+  private static final List<String> CATALOG_CALLS = List.of("catalog.poll", "catalog.settle");
 
   private final World world;
   private final SimSpec spec;
@@ -113,6 +117,20 @@ public final class SimCluster {
             nodes.stream().filter(node -> !side.contains(node)).map(SimNode::address).toList());
   }
 
+  /**
+   * Keeps the catalog's answers from a node that reaches everything else. Returns what ends that.
+   */
+  public Runnable starveOfCatalog(SimNode node) {
+    return world
+        .network()
+        .tap(
+            (from, to, frame) ->
+                from.equals(node.address())
+                        && CATALOG_CALLS.stream().anyMatch(call -> Frames.calls(frame, call))
+                    ? SimNetwork.Tap.DROP
+                    : 0);
+  }
+
   public void retire(SimNode node) {
     RetireRequest request = RetireRequest.newBuilder().setNode(node.name()).build();
     client().call(ClusterGrpc.getRetireNodeMethod(), request);
@@ -129,6 +147,12 @@ public final class SimCluster {
         .filter(shard -> shard.getFrom() <= position && position < shard.getTo())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Any node that does not lead the catalog. */
+  public SimNode bystander() {
+    SimNode leader = leaderOf(0);
+    return world.pick(nodes.stream().filter(node -> !node.equals(leader)).toList());
   }
 
   /** Waits for the shard to have a leader. The catalog is shard 0. */

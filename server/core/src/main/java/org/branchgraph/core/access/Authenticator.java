@@ -6,6 +6,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.TokenRow;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -37,7 +40,7 @@ public final class Authenticator {
     if (secret.isEmpty()) {
       throw DENIED.because("this call needs a token; ask an admin for a client.json with one");
     }
-    if (catalog.view().get(Tokens.TABLE, Tokens.hash(secret)) == null) {
+    if (catalog.view().get(Table.TOKENS, Tokens.hash(secret)) == null) {
       refreshes.submit(DONE).await(deadline, "the catalog");
     }
     return known(secret);
@@ -45,11 +48,11 @@ public final class Authenticator {
 
   /** As {@link #authenticate}, but never waits. */
   public Caller known(String secret) {
-    TokenRow row = catalog.view().get(Tokens.TABLE, Tokens.hash(secret));
+    TokenRow row = catalog.view().get(Table.TOKENS, Tokens.hash(secret));
     if (row == null) {
       throw DENIED.because("this cluster has no such token; ask an admin for one");
     } else if (row.getInfo().getRevoked()) {
-      throw Revocations.denial();
+      throw Revoked.denial();
     }
     return new Caller(
         row.getInfo().getUser(),

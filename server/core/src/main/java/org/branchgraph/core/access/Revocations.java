@@ -1,12 +1,10 @@
 package org.branchgraph.core.access;
 
-import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
-
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.runtime.Failure;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.Table;
 
 /**
  * The tokens that this node knows to be revoked, for one lane's shard leaders. A gateway that was
@@ -14,31 +12,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Revocations {
   private final Catalog catalog;
-  private @Nullable LongSet revoked;
+  private LongSet revoked = LongSet.of();
+  private volatile boolean outdated = true;
 
   public Revocations(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  static Failure denial() {
-    return DENIED.because("this token has been revoked; ask an admin for another");
-  }
-
-  /** Call it when the catalog's tokens have changed. */
+  /** Call it, from any lane, when the catalog's tokens have changed. */
   public void forget() {
-    revoked = null;
+    outdated = true;
   }
 
   public void requireGood(long token) {
-    if (revoked == null) {
+    if (outdated) {
+      outdated = false;
       revoked =
           LongOpenHashSet.toSet(
-              catalog.view().rows(Tokens.TABLE, "").values().stream()
+              catalog.view().rows(Table.TOKENS, "").values().stream()
                   .filter(row -> row.getInfo().getRevoked())
                   .mapToLong(Tokens::number));
     }
     if (revoked.contains(token)) {
-      throw denial();
+      throw Revoked.denial();
     }
   }
 }

@@ -30,6 +30,7 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.TokenRow;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
@@ -65,20 +66,15 @@ public final class TokenApi {
 
   public void register(Api api) {
     Caller.Role admin = Caller.Role.ADMIN;
-    api.serve(
-        TokensGrpc.getCreateTokenMethod(),
-        admin,
-        (caller, request, deadline) -> create(request, deadline));
+    api.serve(TokensGrpc.getCreateTokenMethod(), admin, this::create);
     api.serve(
         TokensGrpc.getListTokensMethod(), admin, (caller, request, deadline) -> list(deadline));
-    api.serve(
-        TokensGrpc.getRevokeTokenMethod(),
-        admin,
-        (caller, request, deadline) -> revoke(request, deadline));
+    api.serve(TokensGrpc.getRevokeTokenMethod(), admin, this::revoke);
   }
 
-  private TokenInfo revoke(RevokeTokenRequest request, Deadline deadline) {
-    TokenInfo revoked = change(request, deadline, update -> markRevoked(update, request.getId()));
+  private TokenInfo revoke(Caller caller, RevokeTokenRequest request, Deadline deadline) {
+    TokenInfo revoked =
+        change(caller, request, deadline, update -> markRevoked(update, request.getId()));
     // An operator who retires a silent node says that it is gone for good.
     Map<Boolean, List<NodeRow>> byGone =
         catalog.view().rows(Table.NODES, "").values().stream()
@@ -112,21 +108,25 @@ public final class TokenApi {
   }
 
   private TokenInfo change(
-      Message request, Deadline deadline, Function<Catalog.Update, TokenInfo> body) {
+      Caller caller, Message request, Deadline deadline, Function<Catalog.Update, TokenInfo> body) {
     Receipt receipt =
-        ClientChange.of(request, catalog, clock, deadline)
+        ClientChange.of(caller.token(), request, catalog, clock, deadline)
             .make(update -> Receipt.newBuilder().setReply(body.apply(update).toByteString()));
     return Protos.parse(TokenInfo.parser(), receipt.getReply());
   }
 
-  private TokenInfo create(CreateTokenRequest request, Deadline deadline) {
+  private TokenInfo create(Caller caller, CreateTokenRequest request, Deadline deadline) {
     checkUser(request.getUser());
     if (request.getRole() == TokenRole.UNRECOGNIZED) {
       throw INVALID_ARGUMENT.because("the role must be reader, writer, admin or partner");
+    } else if (request.getRole() == TokenRole.PARTNER && request.getUser().contains("@")) {
+      throw INVALID_ARGUMENT.because(
+          "a partner's name starts the names of its mirrors, which may hold no '@'; write it with a '.' instead");
     }
     String secret = secretFrom(request.getTicket());
     TokenInfo info =
-        change(request, deadline, update -> Tokens.add(update, secret, request, clock.now()));
+        change(
+            caller, request, deadline, update -> Tokens.add(update, secret, request, clock.now()));
     if (!Tokens.hash(secret).startsWith(info.getId())) {
       throw ALREADY_EXISTS.because(
           "this request has made token %s under another ticket, so its secret cannot be shown again; revoke it, and create another"
@@ -146,7 +146,7 @@ public final class TokenApi {
 
   private TokenList list(Deadline deadline) {
     List<TokenInfo> tokens =
-        catalog.refresh(deadline).rows(Tokens.TABLE, "").values().stream()
+        catalog.refresh(deadline).rows(Table.TOKENS, "").values().stream()
             .map(TokenRow::getInfo)
             .sorted(Comparator.comparingLong(TokenInfo::getCreatedUnixMillis))
             .toList();
@@ -154,7 +154,7 @@ public final class TokenApi {
   }
 
   private static TokenInfo markRevoked(Catalog.Update update, String id) {
-    SortedMap<String, TokenRow> tokens = update.rows(Tokens.TABLE, "");
+    SortedMap<String, TokenRow> tokens = update.rows(Table.TOKENS, "");
     Map.Entry<String, TokenRow> token =
         tokens.entrySet().stream()
             .filter(each -> each.getValue().getInfo().getId().equals(id))
@@ -166,7 +166,7 @@ public final class TokenApi {
     }
     TokenRow.Builder row = token.getValue().toBuilder();
     row.getInfoBuilder().setRevoked(true);
-    update.put(Tokens.TABLE, token.getKey(), row.build());
+    update.put(Table.TOKENS, token.getKey(), row.build());
     return row.getInfo();
   }
 

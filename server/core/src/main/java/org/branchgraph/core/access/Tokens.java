@@ -12,17 +12,15 @@ import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.TokenRow;
 import org.branchgraph.core.catalog.WallTimes;
 
 /** The catalog's tokens. It keeps only their hashes, so that a disk or a backup gives none away. */
 public final class Tokens {
-  /** Keyed by the hash of the secret. */
-  public static final Table<TokenRow> TABLE = new Table<>("token", TokenRow.parser());
 
   public static final int SEED_BYTES = 32;
-
-  private static final int ID_LENGTH = 12;
 
   private Tokens() {}
 
@@ -35,17 +33,17 @@ public final class Tokens {
 
   static TokenInfo add(Catalog.Update update, String secret, CreateTokenRequest request, long now) {
     String hash = hash(secret);
-    if (update.get(TABLE, hash) != null) {
+    if (update.get(Table.TOKENS, hash) != null) {
       throw ALREADY_EXISTS.because("a token has been made from this ticket; take another");
     }
     TokenInfo info =
         TokenInfo.newBuilder()
-            .setId(hash.substring(0, ID_LENGTH))
+            .setId(hash.substring(0, Revoked.ID_LENGTH))
             .setUser(request.getUser())
             .setRole(request.getRole())
             .setCreatedUnixMillis(new WallTimes(update.unguarded()).toUnixMillis(now))
             .build();
-    update.put(TABLE, hash, TokenRow.newBuilder().setInfo(info).build());
+    update.put(Table.TOKENS, hash, TokenRow.newBuilder().setInfo(info).build());
     return info;
   }
 
@@ -56,7 +54,7 @@ public final class Tokens {
 
   /** The users by the low half of their tokens' numbers; an empty name where two share one. */
   public static Map<Integer, String> usersByAuthor(CatalogView catalog) {
-    return catalog.rows(TABLE, "").values().stream()
+    return catalog.rows(Table.TOKENS, "").values().stream()
         .collect(
             Collectors.toMap(
                 row -> (int) number(row),

@@ -43,9 +43,18 @@ public record Caller(String user, Role role, long token) {
 
   public void requireWriterOf(Branch branch) {
     require(Role.WRITER);
-    if (branch.getWritersCount() > 0
-        && !equals(SYSTEM)
-        && !branch.getWritersList().contains(user)) {
+    requireAdmittedBy(branch);
+  }
+
+  /** Whether the branch's protection, if it has any, lets this user in. */
+  public boolean isAdmittedBy(Branch branch) {
+    return branch.getWritersCount() == 0
+        || equals(SYSTEM)
+        || branch.getWritersList().contains(user);
+  }
+
+  public void requireAdmittedBy(Branch branch) {
+    if (!isAdmittedBy(branch)) {
       throw DENIED.because(
           "branch '%s' is protected, and '%s' is not one of its writers; work on a fork of it"
               .formatted(branch.getName(), user));

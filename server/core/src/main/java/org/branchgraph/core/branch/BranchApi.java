@@ -69,7 +69,10 @@ public final class BranchApi {
     if (BranchRef.parse(request.getName()) == null) {
       Names.check("branch", request.getName());
     }
-    return describe(gateway.views().branch(request.getName(), deadline));
+    Branch branch = gateway.views().branch(request.getName(), deadline);
+    return describe(branch).toBuilder()
+        .setUnconfirmed(gateway.views().isInDoubt(branch, deadline))
+        .build();
   }
 
   private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
@@ -88,8 +91,7 @@ public final class BranchApi {
   }
 
   private List<Branch> page(ListBranchesRequest request, Deadline deadline) {
-    CatalogView current = gateway.views().current(deadline);
-    return current.branchesAfter(request.getCursor()).limit(PAGE).toList();
+    return catalog.refresh(deadline).branchesAfter(request.getCursor()).limit(PAGE).toList();
   }
 
   private static String cursorAfter(List<Branch> page) {

@@ -26,10 +26,7 @@ public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
         ChangesGrpc.getBeginChangeMethod(),
         Caller.Role.READER,
         (caller, request, deadline) -> begin(deadline));
-    api.serve(
-        ChangesGrpc.getResolveChangeMethod(),
-        Caller.Role.WRITER,
-        (caller, request, deadline) -> resolve(request, deadline));
+    api.serve(ChangesGrpc.getResolveChangeMethod(), Caller.Role.WRITER, this::resolve);
   }
 
   /** A copy that lags a little costs the caller a conflict at worst, so it need not be fresh. */
@@ -48,13 +45,19 @@ public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
         .build();
   }
 
-  private ChangeOutcome resolve(ResolveChangeRequest request, Deadline deadline) {
+  private ChangeOutcome resolve(Caller caller, ResolveChangeRequest request, Deadline deadline) {
     long id = request.getRequestId();
     if (id == 0 || request.getVersion() == 0) {
       throw INVALID_ARGUMENT.because("only a change with an id and a ticket can be resolved");
     }
     Receipt receipt =
-        new ClientChange(gateway.catalog(), gateway.clock(), id, request.getVersion(), deadline)
+        new ClientChange(
+                gateway.catalog(),
+                gateway.clock(),
+                caller.token(),
+                id,
+                request.getVersion(),
+                deadline)
             .resolve();
     new Lifecycle(gateway).awaitShards(receipt, deadline);
     return ChangeOutcome.newBuilder().setStamp(receipt.getStamp()).build();

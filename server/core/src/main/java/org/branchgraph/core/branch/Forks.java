@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
@@ -29,7 +30,9 @@ record Forks(Gateway gateway) {
 
   Receipt fork(Caller caller, ForkRequest request, Deadline deadline) {
     Receipt receipt =
-        gateway.change(request, deadline).prepareAndMake(() -> prepare(caller, request, deadline));
+        gateway
+            .change(caller, request, deadline)
+            .prepareAndMake(() -> prepare(caller, request, deadline));
     return new Lifecycle(gateway).awaitShards(receipt, deadline);
   }
 
@@ -58,7 +61,12 @@ record Forks(Gateway gateway) {
         throw UNAVAILABLE.because("the fork took longer than retention; try again");
       }
       update.doNotHurry();
-      Branch mortal = gateway.ages().expireIn(ttl, fork.toBuilder()).build();
+      Branch mortal =
+          ttl == 0
+              ? fork
+              : Ages.confirmedBy(update, gateway.clock().now())
+                  .expireIn(ttl, fork.toBuilder())
+                  .build();
       return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
     };
   }

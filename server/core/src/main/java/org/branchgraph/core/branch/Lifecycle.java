@@ -16,6 +16,7 @@ import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -62,7 +63,7 @@ public record Lifecycle(Gateway gateway) {
   }
 
   Receipt delete(Caller caller, BranchName request, Deadline deadline) {
-    ClientChange change = gateway.change(request, deadline);
+    ClientChange change = gateway.change(caller, request, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -80,7 +81,7 @@ public record Lifecycle(Gateway gateway) {
 
   Receipt undelete(Caller caller, BranchName request, Deadline deadline) {
     Names.check("branch", request.getName());
-    ClientChange change = gateway.change(request, deadline);
+    ClientChange change = gateway.change(caller, request, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -101,7 +102,7 @@ public record Lifecycle(Gateway gateway) {
   /** Makes a deletion as old as can be, so that all that waits for retention to pass it goes on. */
   Receipt purge(Caller caller, BranchName request, Deadline deadline) {
     Names.check("branch", request.getName());
-    ClientChange change = gateway.change(request, deadline);
+    ClientChange change = gateway.change(caller, request, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -136,23 +137,39 @@ public record Lifecycle(Gateway gateway) {
   Receipt alter(Caller caller, AlterBranchRequest request, Deadline deadline) {
     request.getWriters().getUsersList().forEach(TokenApi::checkUser);
     long ttl = ttl(request.getTtlMillis());
-    ClientChange change = gateway.change(request, deadline);
-    return change.make(
-        update -> {
-          Branch branch = change.requireUnchanged(update, Names.require(update, request.getName()));
-          Branch.Builder altered = branch.toBuilder();
-          if (request.hasTtlMillis()) {
-            requireMortal(branch);
-            requireMayDelete(caller, branch);
-            gateway.ages().expireIn(ttl, altered);
-          }
-          if (request.hasWriters()) {
-            caller.requireOwnerOf(branch);
-            altered.clearWriters().addAllWriters(request.getWriters().getUsersList());
-          }
-          update.put(altered);
-          return Receipt.newBuilder().addBranches(branch.getId());
-        });
+    ClientChange change = gateway.change(caller, request, deadline);
+    Receipt receipt =
+        change.make(
+            update -> {
+              Branch branch =
+                  change.requireUnchanged(update, Names.require(update, request.getName()));
+              Branch.Builder altered = branch.toBuilder();
+              if (request.hasTtlMillis()) {
+                requireMortal(branch);
+                requireMayDelete(caller, branch);
+                Ages.confirmedBy(update, gateway.clock().now()).expireIn(ttl, altered);
+              }
+              if (request.hasWriters()) {
+                requireMayProtect(caller, branch);
+                altered.clearWriters().addAllWriters(request.getWriters().getUsersList());
+              }
+              // Nothing commits on a mirror, and its epoch belongs to its syncs.
+              if (request.hasWriters() && !branch.getMirror()) {
+                setLife(update, altered, LayerState.Life.LIVE);
+              } else {
+                update.put(altered);
+              }
+              return Receipt.newBuilder().addBranches(branch.getId());
+            });
+    return request.hasWriters() ? awaitShards(receipt, deadline) : receipt;
+  }
+
+  /** An owner who could lift any protection would be bound by none. */
+  private static void requireMayProtect(Caller caller, Branch branch) {
+    caller.requireOwnerOf(branch);
+    if (caller.role() != Caller.Role.ADMIN) {
+      caller.requireAdmittedBy(branch);
+    }
   }
 
   private static void requireMayDelete(Caller caller, Branch branch) {
@@ -212,11 +229,15 @@ public record Lifecycle(Gateway gateway) {
   }
 
   void tell(LayerState state, Deadline deadline) {
-    if (gateway.catalog().view().branch(state.getLayer()) == null) {
+    CatalogView view = gateway.catalog().view();
+    if (view.branch(state.getLayer()) == null) {
       return;
     }
+    // Any row may have taken the place of one that told of new writers.
+    long version = view.versionOf(UNTOLD, Integer.toString(state.getLayer()));
+    LayerState news = state.toBuilder().setWritersChangedIn(version).build();
     List<Promise<Done>> replicas = new ArrayList<>();
-    for (ReplicaStatus leader : LayerStates.tell(gateway.router(), state, deadline)) {
+    for (ReplicaStatus leader : LayerStates.tell(gateway.router(), news, deadline)) {
       for (String node : gateway.router().members(leader.getShard().getId())) {
         replicas.add(gateway.lane().start(() -> awaitReplica(node, leader, deadline)));
       }

@@ -43,7 +43,7 @@ record Tags(Gateway gateway) {
     if (STAMP.matcher(name).matches() || asTime(name) != null) {
       throw INVALID_ARGUMENT.because("'" + name + "' would be taken for a stamp or a time");
     }
-    ClientChange change = gateway.change(request, deadline);
+    ClientChange change = gateway.change(caller, request, deadline);
     return reply(request, change.prepareAndMake(() -> prepare(caller, request, change)));
   }
 
@@ -67,7 +67,7 @@ record Tags(Gateway gateway) {
 
   Tag delete(Caller caller, Tag request, Deadline deadline) {
     String name = request.getName();
-    ClientChange change = gateway.change(request, deadline);
+    ClientChange change = gateway.change(caller, request, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -97,11 +97,11 @@ record Tags(Gateway gateway) {
   }
 
   TagList list(String branchName, Deadline deadline) {
-    Branch branch = gateway.views().branch(branchName, deadline);
+    CatalogView current = gateway.catalog().refresh(deadline);
+    Branch branch = Names.require(current, branchName);
     String prefix = key(branch, "");
     TagList.Builder tags = TagList.newBuilder();
-    for (Map.Entry<String, Pin> pin :
-        gateway.catalog().view().rows(Table.PINS, prefix).entrySet()) {
+    for (Map.Entry<String, Pin> pin : current.rows(Table.PINS, prefix).entrySet()) {
       tags.addTagsBuilder()
           .setBranch(branch.getName())
           .setName(pin.getKey().substring(prefix.length()))
@@ -118,7 +118,9 @@ record Tags(Gateway gateway) {
     if (time != null) {
       return found.setStamp(stampAt(branch, time, deadline)).build();
     } else if (!STAMP.matcher(when).matches()) {
-      Pin pin = require(gateway.catalog().view(), branch, when);
+      // In an old copy the tag may stand for a stamp that it has since left.
+      CatalogView current = gateway.catalog().refresh(deadline);
+      Pin pin = require(current, Names.require(current, request.getBranch()), when);
       return found.setName(when).setStamp(pin.getStamp()).build();
     }
     Long stamp = Longs.tryParse(when);

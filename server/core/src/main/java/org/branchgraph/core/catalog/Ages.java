@@ -45,6 +45,15 @@ public final class Ages {
     return new Ages(catalog, now);
   }
 
+  /**
+   * For ages that an update stores. An old copy takes the heartbeats that it lacks for a gap, so
+   * the update then rests on there being none.
+   */
+  public static Ages confirmedBy(Catalog.Update update, long now) {
+    Ages ages = new Ages(update.unguarded(), now);
+    return ages.inGap ? new Ages(update, now) : ages;
+  }
+
   /** A time that the cluster has seen; 0 if it knows of none. */
   public static long lastHeartbeat(CatalogView catalog) {
     Int64Value row = catalog.get(HEARTBEAT, "");

@@ -15,6 +15,9 @@ public interface Catalog {
   /** Whether this node has heard from the catalog within the last few seconds. Never waits. */
   boolean isInReach();
 
+  /** The most by which this node's copy may lag, which is always over 5 s. Never waits. */
+  long ageMillis();
+
   /**
    * Whether this node's copy may lack {@linkplain Update#doNotHurry unhurried} changes for long.
    */
@@ -61,9 +64,6 @@ public interface Catalog {
     }
 
     void remove(Table<?> table, String key);
-
-    /** The version in which the row was last written; 0 if there is none. */
-    long versionOf(Table<?> table, String key);
 
     void raiseHorizon(long horizon);
 

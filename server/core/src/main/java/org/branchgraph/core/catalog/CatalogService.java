@@ -78,6 +78,10 @@ public final class CatalogService {
     return feed.isFresh(nanos);
   }
 
+  long ageMillis(long nanos) {
+    return feed.ageMillis(nanos);
+  }
+
   boolean isFeedBusy() {
     return feed.isBusy();
   }

@@ -16,6 +16,9 @@ public interface CatalogView {
 
   <R extends MessageLite> @Nullable R get(Table<R> table, String key);
 
+  /** The version in which the row was last written; 0 if there is none. */
+  long versionOf(Table<?> table, String key);
+
   /** The rows whose keys start with the prefix. */
   <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix);
 

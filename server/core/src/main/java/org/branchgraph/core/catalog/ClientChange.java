@@ -19,18 +19,21 @@ import org.branchgraph.core.runtime.Failure;
  * or long after it. The first verdict under the request's id is stored with the change itself, as a
  * {@linkplain Receipts receipt}, and is every copy's answer.
  *
+ * @param token the id of the caller's
  * @param id 0 if the caller gave none
  * @param begunIn the catalog's version when the caller began; 0 if it took no ticket
  */
-public record ClientChange(Catalog catalog, Clock clock, long id, long begunIn, Deadline deadline) {
+public record ClientChange(
+    Catalog catalog, Clock clock, long token, long id, long begunIn, Deadline deadline) {
   private static final int REASON_LENGTH_MAX = 700;
 
   /** Makes the change in an update, or refuses it by throwing. */
   public interface Body extends Function<Catalog.Update, Receipt.Builder> {}
 
-  public static ClientChange of(Message request, Catalog catalog, Clock clock, Deadline deadline) {
+  public static ClientChange of(
+      long token, Message request, Catalog catalog, Clock clock, Deadline deadline) {
     long begunIn = ChangeFields.ticket(request).getVersion();
-    return new ClientChange(catalog, clock, ChangeFields.id(request), begunIn, deadline);
+    return new ClientChange(catalog, clock, token, ChangeFields.id(request), begunIn, deadline);
   }
 
   /** Returns the receipt of whichever copy made the change, or throws the first refusal. */
@@ -42,7 +45,13 @@ public record ClientChange(Catalog catalog, Clock clock, long id, long begunIn, 
   public Receipt prepareAndMake(Supplier<Body> preparation) {
     Receipt receipt;
     try {
-      receipt = decide(preparation.get());
+      Body body = preparation.get();
+      receipt =
+          decide(
+              update -> {
+                Revoked.guardAgainst(update, token);
+                return body.apply(update);
+              });
     } catch (Failure failure) {
       if (id == 0 || !isVerdict(failure)) {
         throw failure;

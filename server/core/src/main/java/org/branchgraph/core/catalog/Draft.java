@@ -132,7 +132,7 @@ public final class Draft implements Catalog.Update {
   @Override
   public long versionOf(Table<?> table, String key) {
     guard(table.path(key), false);
-    return base.covered(table.path(key), false).stream().mapToLong(row -> row.version).sum();
+    return base.versionOf(table, key);
   }
 
   @Override

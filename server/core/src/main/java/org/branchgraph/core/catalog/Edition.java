@@ -121,6 +121,12 @@ final class Edition implements CatalogView {
   }
 
   @Override
+  public long versionOf(Table<?> table, String key) {
+    Row row = rows.get(table.path(key));
+    return row == null ? 0 : row.version;
+  }
+
+  @Override
   public <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix) {
     int keyStart = table.path("").length();
     ImmutableSortedMap.Builder<String, R> found = ImmutableSortedMap.naturalOrder();

@@ -32,6 +32,7 @@ final class Feed {
   private final Bulletin bulletin;
   private volatile Deadline freshUntil;
   private volatile boolean busy;
+  private volatile @Nullable Long askedNanos;
 
   Feed(Rpc rpc, Ledger copy, Bulletin bulletin, CatalogService service) {
     this.rpc = rpc;
@@ -46,6 +47,12 @@ final class Feed {
   /** Any lane may ask, with its own reading of the time. */
   boolean isFresh(long nanos) {
     return nanos < freshUntil.nanos();
+  }
+
+  /** A relay answers only within a poll of its own last answer, which took up to a poll. */
+  long ageMillis(long nanos) {
+    Long asked = askedNanos;
+    return asked == null ? Long.MAX_VALUE : (nanos - asked) / 1_000_000 + 2 * Bulletin.POLL_MILLIS;
   }
 
   /** Whether unhurried changes may be held back on their way here. Any lane may ask. */
@@ -79,11 +86,13 @@ final class Feed {
   private void follow(@Nullable String parent) {
     for (Deadline keep = lane.deadline(KEEP_PARENT_MILLIS); !keep.passed(); ) {
       Deadline deadline = lane.deadline(Bulletin.POLL_MILLIS);
+      long asked = lane.nanos();
       CatalogAnswer answer =
           parent == null
               ? service.askLeader(POLL_LEADER, null, deadline)
               : service.ask(parent, POLL_COPY, null, deadline);
       busy = answer.getBusy();
+      askedNanos = asked;
       freshUntil = lane.deadline(Bulletin.POLL_MILLIS);
     }
   }

@@ -21,6 +21,11 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   }
 
   @Override
+  public long ageMillis() {
+    return service.ageMillis(lane.nanos());
+  }
+
+  @Override
   public boolean isBehindOnPurpose() {
     return service.isFeedBusy();
   }

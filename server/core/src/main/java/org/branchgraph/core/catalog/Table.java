@@ -22,6 +22,9 @@ public record Table<R extends MessageLite>(String name, Parser<R> parser) {
   /** One row, "0": the members of the catalog's own group, which holds no positions. */
   public static final Table<Shard> CATALOG_GROUP = new Table<>("catalog", Shard.parser());
 
+  /** Keyed by the hash of the secret. */
+  public static final Table<TokenRow> TOKENS = new Table<>("token", TokenRow.parser());
+
   /** Single figures: see {@link Figure}. */
   static final Table<Int64Value> FIGURES = new Table<>("figure", Int64Value.parser());
 

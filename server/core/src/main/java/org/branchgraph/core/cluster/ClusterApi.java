@@ -68,7 +68,7 @@ public final class ClusterApi {
         method,
         Caller.Role.ADMIN,
         (caller, request, deadline) -> {
-          ClientChange change = ClientChange.of(request, catalog, clock, deadline);
+          ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
           change.make(
               update -> {
                 order.carryOut(change, update, request);

@@ -3,9 +3,11 @@ package org.branchgraph.core.merge;
 import java.util.List;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Attribution;
 import org.branchgraph.core.compare.Snapshots;
@@ -65,7 +67,7 @@ final class Landing {
   }
 
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
-  void commit(MergeResult result, long settledAt) {
+  void commit(Caller caller, MergeResult result, long settledAt) {
     tell(LayerHold.Phase.SEALED);
     long stamp = latest();
     driver.change(
@@ -74,6 +76,8 @@ final class Landing {
           if (branch.getDeletedAt() != 0) {
             throw NoBranch.anyMore();
           }
+          Revoked.guardAgainst(update, caller.token());
+          caller.requireWriterOf(branch);
           update.put(branch.toBuilder().setReadableUntil(stamp - 1));
           Attribution.record(update, target, stamp, job.getAuthor());
           job.setSettledAt(settledAt)

@@ -9,6 +9,7 @@ import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
@@ -38,6 +39,7 @@ final class LargeMerge {
   private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
 
   private final Driver driver;
+  private final Caller caller;
   private final Gateway gateway;
   private final MergeRequest request;
   private final SourcePin source;
@@ -46,8 +48,9 @@ final class LargeMerge {
   /** The target's stamp up to which the outcome is known to hold. */
   private long checked;
 
-  LargeMerge(Driver driver, MergeRequest request, SourcePin source) {
+  LargeMerge(Driver driver, Caller caller, MergeRequest request, SourcePin source) {
     this.driver = driver;
+    this.caller = caller;
     this.request = request;
     this.source = source;
     gateway = driver.gateway();
@@ -130,7 +133,7 @@ final class LargeMerge {
     if (!catchUp(merge, spool)) {
       return null;
     }
-    landing.commit(result, settledAt);
+    landing.commit(caller, result, settledAt);
     return merge;
   }
 

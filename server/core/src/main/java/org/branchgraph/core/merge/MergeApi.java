@@ -79,13 +79,16 @@ public final class MergeApi {
 
   private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
     Branch target = gateway.views().branch(request.getTarget(), deadline);
-    caller.requireWriterOf(target);
     CatalogView catalog = gateway.catalog().view();
     Job job = Driver.jobOn(catalog, target.getId());
     boolean begun = job != null && job.getRequestId() == request.getRequestId();
     // A held target could not take a small merge either.
     boolean held = job != null && job.getEpoch() != 0;
     boolean ended = Landing.endingOf(catalog, request.getRequestId()) != null;
+    // A job answers for itself, since it may have committed before the right was taken away.
+    if (!begun && !ended) {
+      caller.requireWriterOf(target);
+    }
     if (!begun && !held && !ended) {
       Branch source = gateway.views().branch(request.getSource(), deadline);
       check(request, source, target);
@@ -124,11 +127,11 @@ public final class MergeApi {
       return Optional.empty();
     }
     Optional<MergeResult> result =
-        new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller.token());
+        new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
     if (result.isEmpty()) {
       Driver.claim(gateway, deadline, update -> newJob(update, caller, request, target))
           .ifPresentOrElse(
-              driver -> start(new LargeMerge(driver, request, from)),
+              driver -> start(new LargeMerge(driver, caller, request, from)),
               () -> from.release(0, deadline));
     }
     return result;

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Spans;
@@ -46,10 +47,10 @@ final class SmallMerge implements Outcome {
   }
 
   /** Empty if the merge is too large. */
-  Optional<MergeResult> into(int target, long token) {
+  Optional<MergeResult> into(int target, Caller caller) {
     try {
       return Optional.of(
-          gateway.transactions().run(target, true, deadline, tx -> attempt(tx, token)));
+          gateway.transactions().run(target, true, deadline, tx -> attempt(tx, caller)));
     } catch (Failure failure) {
       if (isTooLarge()) {
         return Optional.empty();
@@ -61,8 +62,8 @@ final class SmallMerge implements Outcome {
     }
   }
 
-  private MergeResult attempt(Transaction tx, long token) {
-    tx.actFor(token);
+  private MergeResult attempt(Transaction tx, Caller caller) {
+    tx.actFor(caller);
     writes.clear();
     records = 0;
     bytes = 0;

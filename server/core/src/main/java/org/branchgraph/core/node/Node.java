@@ -13,6 +13,7 @@ import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.ClusterClock;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
@@ -76,7 +77,7 @@ public final class Node {
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
     Revocations revocations = new Revocations(access);
-    catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(revocations::forget));
+    catalog.watch(List.of(Table.TOKENS), revocations::forget);
     services.replicas().checkTokensWith(revocations::requireGood);
     gates.add(new Gatekeeper.Gate(gateway, services.replicas()));
     if (lane.equals(control)) {
@@ -84,7 +85,7 @@ public final class Node {
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
       Entrance entrance = new Entrance(gateway, api, membership);
-      catalog.watch(List.of(Tokens.TABLE), () -> lane.execute(entrance::recheck));
+      catalog.watch(List.of(Table.TOKENS), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
   }

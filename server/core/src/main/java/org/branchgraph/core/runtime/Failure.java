@@ -21,7 +21,7 @@ public final class Failure extends RuntimeException {
     DENIED(ErrorCode.DENIED),
     /** Nothing was done: the replica does not lead, lags, or is not on that node. */
     WRONG_REPLICA(ErrorCode.UNAVAILABLE),
-    /** Nothing was done: the shard does not hold those keys any more. */
+    /** Nothing was done: the sender's catalog is too old, as when the shard has been split. */
     WRONG_SHARD(ErrorCode.UNAVAILABLE),
     /** Nothing was done: an older transaction holds a lock. */
     LOCKED(ErrorCode.UNAVAILABLE),

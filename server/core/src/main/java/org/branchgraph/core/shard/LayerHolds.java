@@ -17,7 +17,11 @@ final class LayerHolds {
    */
   static LayerState next(LayerState state, LayerState told) {
     if (!told.hasHold()) {
-      return state.hasHold() ? told.toBuilder().setHold(state.getHold()).build() : told;
+      LayerState.Builder next =
+          told.toBuilder()
+              .setWritersChangedIn(
+                  Math.max(state.getWritersChangedIn(), told.getWritersChangedIn()));
+      return (state.hasHold() ? next.setHold(state.getHold()) : next).build();
     }
     LayerHold old = state.getHold();
     LayerHold.Builder hold = told.getHold().toBuilder();

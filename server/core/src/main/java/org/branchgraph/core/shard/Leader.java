@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -203,6 +204,7 @@ final class Leader {
       CommitRequest request, Footprint footprint, Validation validation, boolean closes) {
     replica.requireHolds(footprint);
     replica.requireLive(request.getLayer());
+    requirePermitted(request);
     LayerHolds.requireWritable(state.layer(request.getLayer()));
     if (!closes && closing.contains(request.getLayer())) {
       throw LOCKED.because("a large commit is ahead of this one");
@@ -217,6 +219,15 @@ final class Leader {
     return clash == null && footprint.hasOperations()
         ? new Escrow(replica, request).obstacle()
         : clash;
+  }
+
+  /** The gateway has checked the user's rights, but its copy of the catalog may be of any age. */
+  private void requirePermitted(CommitRequest request) {
+    replica.tokenCheck.accept(request.getToken());
+    if (request.getToken() != 0
+        && request.getPermittedIn() < state.layer(request.getLayer()).getWritersChangedIn()) {
+      throw WRONG_SHARD.because("this node has not heard who may write to the branch now");
+    }
   }
 
   private void requireWelcome(CommitRequest request) {

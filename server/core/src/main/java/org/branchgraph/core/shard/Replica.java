@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
@@ -41,6 +42,7 @@ public final class Replica implements StateMachine {
   final Locks locks = new Locks();
   final ShardState state;
   final Rows rows;
+  final LongConsumer tokenCheck;
   final TypeIndex types = new TypeIndex(this);
   final Batcher<Refusal, Map<CommitId, Decision>> outcomes;
 
@@ -67,12 +69,14 @@ public final class Replica implements StateMachine {
       Clock clock,
       Replicas.Listener listener,
       RowCache cache,
-      RecentPast past) {
+      RecentPast past,
+      LongConsumer tokenCheck) {
     this.id = id;
     this.lane = lane;
     this.store = store;
     this.clock = clock;
     this.listener = listener;
+    this.tokenCheck = tokenCheck;
     openedNanos = lane.nanos();
     rows = new Rows(this, cache, past);
     MetaKeys keys = new MetaKeys(id);

@@ -91,7 +91,7 @@ public final class Replicas {
         (shard, request) -> {
           Replica replica = get(shard);
           Leader leader = replica.requireLeader();
-          tokenCheck.accept(request.getToken());
+
           headroom.admit(replica.log(), request);
           return leader.commit(request);
         });
@@ -149,7 +149,16 @@ public final class Replicas {
 
   /** Loads whatever the store has of the shard, and starts its log. */
   public Replica open(int shard, Function<Replica, ReplicatedLog> opener) {
-    Replica replica = new Replica(shard, rpc.lane(), store, clock, listener, cache, past);
+    Replica replica =
+        new Replica(
+            shard,
+            rpc.lane(),
+            store,
+            clock,
+            listener,
+            cache,
+            past,
+            token -> tokenCheck.accept(token));
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
     replicas.put(shard, replica);
     return replica;

@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Span;
@@ -45,6 +47,13 @@ record Arrival(CatalogView catalog, Delivery delivery, String key) {
 
   Run run() {
     return delivery.getRun();
+  }
+
+  /** What has the name that the run is for. */
+  Optional<Branch> mirror() {
+    return Optional.of(run())
+        .filter(Runs::isNamed)
+        .map(run -> catalog.branchNamed(Runs.mirrorName(delivery.getOrigin(), run)));
   }
 
   Verdict verdict() {

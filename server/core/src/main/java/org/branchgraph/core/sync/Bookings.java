@@ -5,11 +5,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import com.google.common.base.Suppliers;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of deliveries, within one catalog update. An update does not see its own writes. */
 final class Bookings {
+  private final Caller caller;
   private final Catalog.Update update;
   private final long now;
   private final Supplier<Iterator<Integer>> freeLayers;
@@ -34,7 +35,8 @@ final class Bookings {
   private final Set<Object> touched = new HashSet<>();
 
   /** The update may take so many new layers. */
-  Bookings(Gateway gateway, Catalog.Update update, int layers) {
+  Bookings(Gateway gateway, Caller caller, Catalog.Update update, int layers) {
+    this.caller = caller;
     this.update = update;
     now = gateway.clock().now();
     retained = new Retained(update.unguarded());
@@ -55,6 +57,7 @@ final class Bookings {
    * Gives the run a layer if it can have one now, and else a spool; nothing if it is not wanted.
    */
   void admit(Arrival arrival) {
+    arrival.mirror().ifPresent(caller::requireAdmittedBy);
     if (arrival.isWritable()) {
       return;
     }
@@ -175,6 +178,7 @@ final class Bookings {
         || !(name.isEmpty() || touched.add(name))) {
       return;
     }
+    arrival.mirror().ifPresent(caller::requireAdmittedBy);
     Branch.Builder branch = held.branch().toBuilder().clearPublished();
     boolean restoring = Origins.isRestoring(held.copy().getOrigin());
     held.branch().getPublishedList().stream()
@@ -229,7 +233,11 @@ final class Bookings {
         // With no stop but its last, it has nothing for forks to stand on.
         branch.setDeletedAt(branch.getPublishedCount() == 1 ? now : 0);
       } else if (mirror == null || !mirror.copy().getSource().equals(copy.getSource())) {
-        Optional.ofNullable(mirror).ifPresent(old -> Copies.delete(update, old.layer(), now));
+        if (mirror != null) {
+          caller.requireAdmittedBy(mirror.branch());
+          branch.clearWriters().addAllWriters(mirror.branch().getWritersList());
+          Copies.delete(update, mirror.layer(), now);
+        }
         branch.setName(copy.getOwedTo());
         copy.clearOwedTo();
       }

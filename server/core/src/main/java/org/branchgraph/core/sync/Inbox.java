@@ -12,8 +12,10 @@ import java.util.function.Consumer;
 import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.Run;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Names;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
@@ -42,9 +44,11 @@ final class Inbox {
   record Stored(Arrival arrival, ChunkReceipt receipt) {}
 
   private final Gateway gateway;
+  private final Caller caller;
   private final Lookups lookups;
 
-  Inbox(Gateway gateway) {
+  Inbox(Gateway gateway, Caller caller) {
+    this.caller = caller;
     this.gateway = gateway;
     lookups = new Lookups(gateway);
   }
@@ -53,7 +57,6 @@ final class Inbox {
     List<Parcel> parcels = open(origin, request);
     List<Run> runs = parcels.stream().map(each -> each.chunk().getRun()).distinct().toList();
     book(
-        gateway,
         runs.size(),
         deadline,
         bookings -> runs.forEach(run -> bookings.admit(bookings.arrival(origin, run))));
@@ -81,12 +84,13 @@ final class Inbox {
   }
 
   /** Books some steps, in an update that may take so many new layers. */
-  static void book(Gateway gateway, int layers, Deadline deadline, Consumer<Bookings> steps) {
+  void book(int layers, Deadline deadline, Consumer<Bookings> steps) {
     Retries.update(
         gateway,
         deadline,
         update -> {
-          steps.accept(new Bookings(gateway, update, layers));
+          Revoked.guardAgainst(update, caller.token());
+          steps.accept(new Bookings(gateway, caller, update, layers));
           return Done.DONE;
         });
   }
@@ -95,7 +99,6 @@ final class Inbox {
     List<Stored> stored = results.stream().flatMap(Optional::stream).toList();
     if (!stored.isEmpty()) {
       book(
-          gateway,
           0,
           deadline,
           bookings -> stored.forEach(each -> bookings.receive(each.arrival(), each.receipt())));

@@ -11,6 +11,7 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.ForeignStamps;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.branch.Names;
@@ -119,7 +120,7 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
                 .setOwner(entry.getOwner())
                 .clearWriters()
                 .addAllWriters(entry.getWritersList());
-        update.put(Ages.at(update.unguarded(), now).expireIn(timeToLive(entry, now), branch));
+        update.put(Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
         SyncPins.pinRestored(update, copy.layer(), copy.last());
         backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
         restored
@@ -139,7 +140,7 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
   /** What refused or interrupted restores of other backups have loaded. */
   private void discardOtherAttempts(Catalog.Update update, long now) {
     Predicate<String> abandoned = other -> Origins.isRestoring(other) && !other.equals(origin);
-    Bookings bookings = new Bookings(gateway, update, 0);
+    Bookings bookings = new Bookings(gateway, Caller.SYSTEM, update, 0);
     Arrival.under(update.unguarded(), "").stream()
         .filter(arrival -> abandoned.test(arrival.delivery().getOrigin()))
         .forEach(bookings::drop);

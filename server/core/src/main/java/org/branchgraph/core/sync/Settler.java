@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SettleResult;
 import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Lookups;
@@ -39,19 +40,25 @@ final class Settler {
   private record Spooled(Arrival arrival, ChunkReceipt receipt) {}
 
   private final Gateway gateway;
+  private final Caller caller;
   private final Inbox inbox;
   private final CatalogView catalog;
   private final String origin;
   private final List<Arrival> arrivals;
   private final Deadline deadline;
 
-  Settler(Gateway gateway, String origin, Deadline deadline) {
+  Settler(Gateway gateway, Caller caller, String origin, Deadline deadline) {
+    this.caller = caller;
     this.gateway = gateway;
     this.origin = origin;
     this.deadline = deadline;
-    inbox = new Inbox(gateway);
+    inbox = new Inbox(gateway, caller);
     catalog = gateway.catalog().refresh(deadline);
-    arrivals = Arrival.under(catalog, origin + "/");
+    // Those for a mirror that has been protected wait, and do not hold up the others.
+    arrivals =
+        Arrival.under(catalog, origin + "/").stream()
+            .filter(each -> each.mirror().map(caller::isAdmittedBy).orElse(true))
+            .toList();
   }
 
   SettleResult settle(List<Run> asked) {
@@ -61,7 +68,11 @@ final class Settler {
     }
     for (Run run : asked) {
       Runs.check(run);
-      result.addRuns(Arrival.of(catalog, origin, run).status());
+      Arrival arrival = Arrival.of(catalog, origin, run);
+      if (!(arrival.verdict() instanceof Verdict.Published)) {
+        arrival.mirror().ifPresent(caller::requireAdmittedBy);
+      }
+      result.addRuns(arrival.status());
     }
     return result.build();
   }
@@ -158,6 +169,7 @@ final class Settler {
     List<Copies.Held> owing =
         Copies.under(catalog, origin).stream()
             .filter(each -> !each.copy().getOwedTo().isEmpty())
+            .filter(each -> mayWrite(each.copy().getOwedTo()))
             .limit(CHUNKS_PER_ROUND)
             .toList();
     Parallel.map(
@@ -175,6 +187,11 @@ final class Settler {
           return Done.DONE;
         });
     return !owing.isEmpty();
+  }
+
+  private boolean mayWrite(String name) {
+    Branch holder = catalog.branchNamed(name);
+    return holder == null || caller.isAdmittedBy(holder);
   }
 
   /** Syncs a mirror from a hidden copy of a later state, as if that were the source. */
@@ -243,11 +260,8 @@ final class Settler {
   /** Returns whether there was anything to book. */
   private <T> boolean book(List<T> items, BiConsumer<Bookings, T> step) {
     if (!items.isEmpty()) {
-      Inbox.book(
-          gateway,
-          items.size(),
-          deadline,
-          bookings -> items.forEach(each -> step.accept(bookings, each)));
+      inbox.book(
+          items.size(), deadline, bookings -> items.forEach(each -> step.accept(bookings, each)));
     }
     return !items.isEmpty();
   }

@@ -19,6 +19,7 @@ import org.branchgraph.api.Run;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.api.SyncPlan;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.ForeignStamps;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -60,7 +61,7 @@ final class Source {
     snapshots = new Snapshots(gateway);
   }
 
-  SyncPlan plan(PlanRequest request, Deadline deadline) {
+  SyncPlan plan(Caller caller, PlanRequest request, Deadline deadline) {
     List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
     if (request.getSince() != 0) {
       gateway.views().requirePast(request.getSince());
@@ -70,7 +71,7 @@ final class Source {
     awaitClock(goals);
     // A fork made during the barrier should be among the stops.
     gateway.catalog().refresh(deadline);
-    return Retries.update(gateway, deadline, update -> plan(update, request, goals));
+    return Retries.update(gateway, deadline, update -> plan(update, caller, request, goals));
   }
 
   /**
@@ -88,7 +89,8 @@ final class Source {
     gateway.lane().sleep(Math.max(0, highest - gateway.clock().now()) / Stamps.MILLISECOND);
   }
 
-  private SyncPlan plan(Catalog.Update update, PlanRequest request, List<NamedSnapshot> goals) {
+  private SyncPlan plan(
+      Catalog.Update update, Caller caller, PlanRequest request, List<NamedSnapshot> goals) {
     CatalogView catalog = update.unguarded();
     Retained retained = new Retained(update);
     for (NamedSnapshot goal : goals) {
@@ -107,7 +109,7 @@ final class Source {
               ? planner.forPartner(request.getHoldings())
               : planner.forFiles(request.getSince()));
     }
-    SyncPins pins = new SyncPins(update, request.getHoldings());
+    SyncPins pins = new SyncPins(update, caller, request.getHoldings());
     plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
     return plan.build();
   }
@@ -135,11 +137,11 @@ final class Source {
         .ifPresent(stamp -> ForeignStamps.overtake(gateway, stamp, deadline));
   }
 
-  Released release(Holdings holdings, Deadline deadline) {
+  Released release(Caller caller, Holdings holdings, Deadline deadline) {
     return release(
         deadline,
         update ->
-            new SyncPins(update, holdings)
+            new SyncPins(update, caller, holdings)
                 .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
   }
 

@@ -21,14 +21,8 @@ public final class SyncApi {
   public static void register(Api api, Gateway gateway, Gate gate, Runnable sending) {
     Source source = new Source(gateway);
     // Pins hold disk space, so a reader may not set them.
-    api.serve(
-        SyncSourceGrpc.getPlanMethod(),
-        Caller.Role.WRITER,
-        (caller, request, deadline) -> source.plan(request, deadline));
-    api.serve(
-        SyncSourceGrpc.getReleaseMethod(),
-        Caller.Role.WRITER,
-        (caller, holdings, deadline) -> source.release(holdings, deadline));
+    api.serve(SyncSourceGrpc.getPlanMethod(), Caller.Role.WRITER, source::plan);
+    api.serve(SyncSourceGrpc.getReleaseMethod(), Caller.Role.WRITER, source::release);
     api.serve(
         SyncSourceGrpc.getListPartnersMethod(),
         Caller.Role.READER,
@@ -37,7 +31,7 @@ public final class SyncApi {
         SyncSourceGrpc.getForgetPartnerMethod(),
         Caller.Role.ADMIN,
         (caller, request, deadline) ->
-            source.forget(request.getId(), gateway.change(request, deadline)));
+            source.forget(request.getId(), gateway.change(caller, request, deadline)));
     api.serve(
         SyncSourceGrpc.getCutChunksMethod(),
         Caller.Role.READER,
@@ -59,7 +53,8 @@ public final class SyncApi {
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
-          return gate.pass(deadline, () -> new Inbox(gateway).apply(origin, request, deadline));
+          return gate.pass(
+              deadline, () -> new Inbox(gateway, caller).apply(origin, request, deadline));
         });
     api.serve(
         SyncTargetGrpc.getSettleMethod(),
@@ -67,14 +62,15 @@ public final class SyncApi {
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
-              deadline, () -> new Settler(gateway, origin, deadline).settle(request.getRunsList()));
+              deadline,
+              () -> new Settler(gateway, caller, origin, deadline).settle(request.getRunsList()));
         });
     api.serve(
         SyncTargetGrpc.getRestoreMethod(),
         Caller.Role.ADMIN,
         (caller, asked, deadline) ->
             new Restorer(gateway, origin(caller, asked.getOrigin()), asked.getManifestsList())
-                .restore(gateway.change(asked, deadline)));
+                .restore(gateway.change(caller, asked, deadline)));
     api.serve(
         SyncTargetGrpc.getGetSyncProgressMethod(),
         Caller.Role.READER,

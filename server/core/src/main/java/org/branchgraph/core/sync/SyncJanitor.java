@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import java.util.Map;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -29,7 +30,7 @@ public final class SyncJanitor {
         .change(
             gateway.lane().deadline(PERIOD_MILLIS),
             update -> {
-              Bookings bookings = new Bookings(gateway, update, 0);
+              Bookings bookings = new Bookings(gateway, Caller.SYSTEM, update, 0);
               long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
               for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
                 if (arrival.delivery().getOpenedAt() < abandoned) {

@@ -16,6 +16,7 @@ import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -23,6 +24,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Stamps;
@@ -50,11 +52,14 @@ final class SyncPins {
   private static final long GRACE = 3600 * Stamps.SECOND;
 
   private final Catalog.Update update;
+  private final Caller caller;
   private final Holdings holdings;
   private final String infix;
 
   /** Holdings of no cluster stand for files. */
-  SyncPins(Catalog.Update update, Holdings holdings) {
+  SyncPins(Catalog.Update update, Caller caller, Holdings holdings) {
+    Revoked.guardAgainst(update, caller.token());
+    this.caller = caller;
     this.update = update;
     this.holdings = holdings;
     Limits.checkName("origin", holdings.getOrigin());
@@ -145,13 +150,23 @@ final class SyncPins {
                   ? newer.merge(pin.getBranch(), 1, Integer::sum) <= EXPORTS_KEPT
                   : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
       if (!kept
-          && !needed.contains(pin)
+          && mayRelease(pin)
+          && !needed.contains(Pins.of(pin.getBranch(), pin.getStamp()))
           && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
         update.remove(Table.PINS, entry.getKey());
         released++;
       }
     }
     return released;
+  }
+
+  /**
+   * Nothing proves that the holdings are the partner's, so a writer answers only for its own syncs.
+   */
+  private boolean mayRelease(Pin pin) {
+    return isForFiles()
+        || caller.role() == Caller.Role.ADMIN
+        || pin.getTagger().equals(caller.user());
   }
 
   private boolean isForFiles() {
@@ -161,7 +176,10 @@ final class SyncPins {
   private void put(int branch, String kind, long stamp) {
     String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp);
     if (update.get(Table.PINS, key) == null) {
-      update.put(Table.PINS, key, Pins.of(branch, stamp));
+      update.put(
+          Table.PINS,
+          key,
+          isForFiles() ? Pins.of(branch, stamp) : Pins.tag(branch, stamp, caller.user()));
     }
   }
 }

@@ -130,7 +130,7 @@ final class ClientTransaction {
     if (request.getEditsCount() == 0 && !(request.hasCommit() && edits > 0)) {
       return;
     }
-    caller.requireWriterOf(views.branch(BranchRef.of(open.branch()), open.deadline()));
+    views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline());
     long unpacked = Weights.ofUnpackedFrames(request.getEditsList());
     open.work().take(unpacked);
     Checked checked = open.work().compute(weight + unpacked, () -> checked(request.getEditsList()));
@@ -202,7 +202,7 @@ final class ClientTransaction {
   private boolean commit(Transaction open, CommitId id, ReplyDraft reply) {
     if (edits > 0) {
       views.requirePast(id.getSent());
-      open.actFor(caller.token());
+      open.actFor(caller);
     }
     long stamp = open.commit(Attempt.withoutUnknownFields(id));
     if (stamp == Transaction.UNFINISHED) {

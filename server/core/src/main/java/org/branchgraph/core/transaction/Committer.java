@@ -11,7 +11,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -57,16 +60,37 @@ final class Committer {
   }
 
   long commit(CommitRequest.Builder whole) {
+    return commit(whole, Caller.SYSTEM);
+  }
+
+  long commit(CommitRequest.Builder whole, Caller author) {
+    whole.setToken(author.token());
     for (int tries = 0; ; tries++) {
       try {
         return router.routed(
-            deadline, map -> attempt(split(map, whole.setAttempt(++attempts).build())));
+            deadline,
+            map -> {
+              permit(author, map, whole);
+              return attempt(split(map, whole.setAttempt(++attempts).build()));
+            });
       } catch (Failure failure) {
         if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
           throw failure;
         }
         deadline.backOff(tries, failure);
       }
+    }
+  }
+
+  /** A shard that knows of a later change to the writers sends the commit back here. */
+  private static void permit(Caller author, CatalogView map, CommitRequest.Builder whole) {
+    if (author.token() != 0) {
+      Branch branch = map.branch(whole.getLayer());
+      if (branch == null) {
+        throw NoBranch.anyMore();
+      }
+      author.requireWriterOf(branch);
+      whole.setPermittedIn(map.version());
     }
   }
 

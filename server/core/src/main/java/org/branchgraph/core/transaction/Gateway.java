@@ -1,6 +1,7 @@
 package org.branchgraph.core.transaction;
 
 import com.google.protobuf.Message;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
@@ -80,8 +81,8 @@ public final class Gateway {
   }
 
   /** The change to the catalog that a client's request asks for. */
-  public ClientChange change(Message request, Deadline deadline) {
-    return ClientChange.of(request, catalog, clock, deadline);
+  public ClientChange change(Caller caller, Message request, Deadline deadline) {
+    return ClientChange.of(caller.token(), request, catalog, clock, deadline);
   }
 
   public Router router() {

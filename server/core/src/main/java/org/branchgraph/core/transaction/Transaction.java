@@ -13,6 +13,7 @@ import java.util.Set;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -73,7 +74,8 @@ public final class Transaction extends Bag.Member {
   private boolean holdsLost;
   private boolean sent;
   private long committedAt;
-  private long token;
+  private Caller author = Caller.SYSTEM;
+  private long mirrorAgeMillis;
   private final Work work;
 
   /** Pays for what outlasts a request. */
@@ -136,7 +138,11 @@ public final class Transaction extends Bag.Member {
   }
 
   long snapshotAgeMillis() {
-    return snapshot instanceof WeakSnapshot weak ? weak.ageMillis() : 0;
+    return snapshot instanceof WeakSnapshot weak ? weak.ageMillis() : mirrorAgeMillis;
+  }
+
+  void setMirrorAge(long millis) {
+    mirrorAgeMillis = millis;
   }
 
   /** One page of live records for each span, with this transaction's own writes. */
@@ -268,7 +274,7 @@ public final class Transaction extends Bag.Member {
         // The plan's own tables are garbage by now.
         account.giveBack(Math.min(account.used() - before, Weights.freedAfterPlanning(request)));
         sent = true;
-        return committer.commit(request);
+        return committer.commit(request, author);
       } catch (Failure failure) {
         if (failure.kind() == Failure.Kind.NEAR_LIMIT) {
           nearLimit = true;
@@ -304,9 +310,9 @@ public final class Transaction extends Bag.Member {
     return delete.staged().isDone() ? delete.joinTo(request) : null;
   }
 
-  /** Names the commit's author. Shards refuse it if they know that token to be revoked. */
-  public void actFor(long token) {
-    this.token = token;
+  /** Names the commit's author, who must still have the right to it when it reaches the shards. */
+  public void actFor(Caller caller) {
+    author = caller;
   }
 
   private LargeDelete largeDeleteFor(WriteSet writes) {
@@ -336,7 +342,6 @@ public final class Transaction extends Bag.Member {
     request
         .setLayer(layers.id())
         .setId(id)
-        .setToken(token)
         .setAfter(Math.max(after(), Math.max(snapshot.stamp(), basis.stamp())))
         .setClaim(claim());
     basis.addTo(request);

@@ -171,16 +171,22 @@ public final class Transactions {
             ? new BranchRef(begin.getBranch(), 0)
             : BranchRef.requested(begin.getBranch(), begin.getGeneration());
     Branch branch = views.branch(ref, deadline);
-    if (branch.getMirror() && begin.getStrong() && begin.getAt() == 0) {
+    long mirrorAgeMillis = 0;
+    if (branch.getMirror() && begin.getAt() == 0) {
       // A sync may have moved it on, or a restore have made an ordinary branch of it.
-      catalog.refresh(deadline);
+      if (begin.getStrong()) {
+        catalog.refresh(deadline);
+      } else {
+        mirrorAgeMillis = views.catchUp(begin.getFreshOnly(), deadline);
+      }
       branch = views.branch(ref, deadline);
-    } else if (kind != Transaction.Kind.SYSTEM && (begin.getAt() != 0 || branch.getMirror())) {
+    } else if (kind != Transaction.Kind.SYSTEM && begin.getAt() != 0) {
       views.requireLive(branch, deadline);
     }
     Transaction transaction =
         new Transaction(
             this, snapshots, new BranchReader(catalog, reader, branch), begin, kind, deadline);
+    transaction.setMirrorAge(mirrorAgeMillis);
     open.add(transaction);
     return transaction;
   }

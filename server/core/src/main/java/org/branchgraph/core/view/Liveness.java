@@ -1,5 +1,7 @@
 package org.branchgraph.core.view;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CUT_OFF;
+
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -38,8 +40,27 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
       List.of(Spans.entity(Keys.ROOT, Part.HEADER, Part.HEADER));
 
   /** The catalog with every change acknowledged so far, unless this node is cut off. */
-  public CatalogView current(Deadline deadline) {
-    return currentAbout(null, deadline);
+  CatalogView current(Deadline deadline) {
+    return isCutOff() ? catalog.view() : currentAbout(null, deadline);
+  }
+
+  /**
+   * Brings this node's copy up to date, and returns 0. A node that is cut off returns how old its
+   * copy may be, in milliseconds, unless the client has other nodes to ask.
+   */
+  long catchUp(boolean freshOnly, Deadline deadline) {
+    for (int tries = 0; !isCutOff(); tries++) {
+      try {
+        catalog.refresh(deadline.halfWithin(REFRESH_MILLIS));
+        return 0;
+      } catch (Failure failure) {
+        deadline.backOff(tries, failure);
+      }
+    }
+    if (freshOnly) {
+      throw CUT_OFF.because("this node is cut off from the catalog");
+    }
+    return catalog.ageMillis();
   }
 
   /** A catalog that is right about whether the branch lives, unless this node is cut off. */
@@ -64,6 +85,11 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
     return isCutOff() || isWitnessed(branch, deadline)
         ? catalog.view()
         : currentAbout(branch, deadline);
+  }
+
+  /** Whether this node has nothing but an old copy to say that the branch lives. */
+  boolean isInDoubt(Branch branch, Deadline deadline) {
+    return isCutOff() && (branch.getMirror() || !isWitnessed(branch, deadline));
   }
 
   private boolean isWitnessed(Branch branch, Deadline deadline) {

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.List;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
@@ -57,10 +58,20 @@ public final class Views {
     return branch;
   }
 
+  /** Asks the catalog only if this node's copy says no. The shards see to a yes that is too old. */
+  public void requireWriter(Caller caller, BranchRef ref, Deadline deadline) {
+    caller.require(Caller.Role.WRITER);
+    if (!caller.isAdmittedBy(branch(ref, deadline))) {
+      catalog.refresh(deadline);
+      caller.requireAdmittedBy(branch(ref, deadline));
+    }
+  }
+
   /** For a read at an old stamp, which a replica serves whether or not it knows of a deletion. */
   public void requireLive(Branch branch, Deadline deadline) {
-    // A large merge keeps the shards from serving the recent stamp that a witness needs.
-    if (branch.getReadableUntil() != 0) {
+    // A large merge keeps the shards from serving the recent stamp that a witness needs, and a
+    // sync can replace a mirror without telling them.
+    if (branch.getReadableUntil() != 0 || branch.getMirror()) {
       liveness.current(deadline);
     } else {
       liveness.cheaplyAbout(branch, deadline);
@@ -83,9 +94,14 @@ public final class Views {
     return branch;
   }
 
-  /** See {@link Liveness#current}. */
-  public CatalogView current(Deadline deadline) {
-    return liveness.current(deadline);
+  /** See {@link Liveness#isInDoubt}. */
+  public boolean isInDoubt(Branch branch, Deadline deadline) {
+    return liveness.isInDoubt(branch, deadline);
+  }
+
+  /** See {@link Liveness#catchUp}. */
+  public long catchUp(boolean freshOnly, Deadline deadline) {
+    return liveness.catchUp(freshOnly, deadline);
   }
 
   /** Holds every commit acknowledged before this call, and no commit can join it later. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
@@ -93,6 +94,13 @@ public final class SimClient {
   public void deleteBranch(String name) {
     BranchName request = named(name).toBuilder().setRequestId(world.random().nextLong()).build();
     call(BranchesGrpc.getDeleteBranchMethod(), request);
+  }
+
+  /** With no users, it lifts the protection. */
+  public void protect(String branch, String... users) {
+    AlterBranchRequest.Builder request = AlterBranchRequest.newBuilder().setName(branch);
+    request.getWritersBuilder().addAllUsers(List.of(users));
+    call(BranchesGrpc.getAlterBranchMethod(), request.build());
   }
 
   /** Has the collector make one pass, and waits for it. */

@@ -15,8 +15,11 @@ public final class Frames {
   }
 
   public static boolean calls(byte[] frame, Method<?, ?> method) {
-    return isRequest(frame)
-        && ByteBuffer.wrap(frame).getInt(METHOD_OFFSET) == method.name().hashCode();
+    return calls(frame, method.name());
+  }
+
+  public static boolean calls(byte[] frame, String method) {
+    return isRequest(frame) && ByteBuffer.wrap(frame).getInt(METHOD_OFFSET) == method.hashCode();
   }
 
   /** For a call to a shard and for its answer, the shard's id. */

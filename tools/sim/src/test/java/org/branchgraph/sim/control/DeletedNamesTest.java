@@ -97,7 +97,7 @@ class DeletedNamesTest {
           others.forEach(SimNode::resume);
           cluster.isolate(List.of(bystander));
           assertThat(client.branch("study").name()).isEqualTo("study");
-          assertThat(client.branches()).hasSize(2);
+          Checks.assertRefused(ErrorCode.UNAVAILABLE, client::branches);
         });
   }
 

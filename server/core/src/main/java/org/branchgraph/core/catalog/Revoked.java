@@ -1,0 +1,27 @@
+package org.branchgraph.core.catalog;
+
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
+
+import java.util.HexFormat;
+import org.branchgraph.core.runtime.Failure;
+
+/** Stops work whose token was revoked after its call was let in. */
+public final class Revoked {
+  /** A token's id is so many of the first hex digits of its key. */
+  public static final int ID_LENGTH = 12;
+
+  private Revoked() {}
+
+  public static Failure denial() {
+    return DENIED.because("this token has been revoked; ask an admin for another");
+  }
+
+  /** Makes the update fail if a revocation comes first. The cluster's own jobs have token 0. */
+  public static void guardAgainst(Catalog.Update update, long token) {
+    if (token != 0
+        && update.rows(Table.TOKENS, HexFormat.of().toHexDigits(token, ID_LENGTH)).values().stream()
+            .anyMatch(row -> row.getInfo().getRevoked())) {
+      throw denial();
+    }
+  }
+}

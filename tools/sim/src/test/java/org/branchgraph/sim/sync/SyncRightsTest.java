@@ -1,0 +1,116 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.api.ErrorCode.DENIED;
+
+import java.io.InputStream;
+import java.util.List;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Origin;
+import org.branchgraph.api.PartnerList;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.api.SyncTargetGrpc;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.pump.Partner;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimUser;
+import org.junit.jupiter.api.Test;
+
+/** Neither end of a sync is a way around a role or a protection. */
+class SyncRightsTest {
+  private static void syncAs(Pair pair, SimClient partner, String branch) {
+    pair.pump.sync(partner.remote(), "", List.of(branch), 5, moved -> {});
+  }
+
+  private static SimClient lab(Pair pair) {
+    return SimUser.create(pair.target.client, "lab", TokenRole.PARTNER)
+        .via(pair.target.cluster.nodes());
+  }
+
+  @Test
+  void aProtectedMirrorIsMovedOrReplacedOnlyByItsWriters() {
+    Pair.play(
+        2,
+        pair -> {
+          SimClient lab = lab(pair);
+          pair.source.branch("main").fork("study");
+          pair.source.populate("study", "a", 3);
+          syncAs(pair, lab, "study");
+          String before = pair.target.digest("lab/study");
+          pair.target.client.protect("lab/study", "admin");
+
+          pair.source.populate("study", "b", 3);
+          assertThat(ClientError.codeOf(() -> syncAs(pair, lab, "study"))).isEqualTo(DENIED);
+          pair.source.client.deleteBranch("study");
+          pair.source.branch("main").fork("study");
+          assertThat(ClientError.codeOf(() -> syncAs(pair, lab, "study"))).isEqualTo(DENIED);
+          assertThat(pair.target.digest("lab/study")).isEqualTo(before);
+
+          pair.target.client.protect("lab/study", "lab");
+          syncAs(pair, lab, "study");
+          assertThat(pair.target.digest("lab/study")).isEqualTo(pair.source.digest("study"));
+          assertThat(pair.target.branch("lab/study").info().getWritersList())
+              .containsExactly("lab");
+        });
+  }
+
+  @Test
+  void aSyncThatIsUnderWayStopsAtTheProtectionAndHoldsUpNoOther() {
+    Pair.play(
+        2,
+        pair -> {
+          SimClient lab = lab(pair);
+          pair.source.branch("main").fork("other");
+          syncAs(pair, lab, "main");
+          String before = pair.target.digest("lab/main");
+          long since = pair.target.branch("lab/main").latestStamp();
+          pair.source.populate("main", "a", 3);
+          Partner partner = new Partner(lab.remote(), "");
+          Run run = partner.apply(pair.export(since, 100, "main").chunks()).getFirst().getRun();
+
+          pair.target.client.protect("lab/main", "admin");
+          assertThat(ClientError.codeOf(() -> partner.settle(List.of(run)))).isEqualTo(DENIED);
+          syncAs(pair, lab, "other");
+          assertThat(pair.target.digest("lab/main")).isEqualTo(before);
+        });
+  }
+
+  @Test
+  void aWriterReleasesOnlyThePinsOfItsOwnSyncs() {
+    Pair.play(
+        1,
+        pair -> {
+          SimClient bob =
+              SimUser.create(pair.source.client, "bob", TokenRole.WRITER)
+                  .via(pair.source.cluster.nodes());
+          pair.sync(100, "main");
+          PartnerList before = partners(pair);
+          Holdings.Builder forged =
+              pair
+                  .target
+                  .client
+                  .call(SyncTargetGrpc.getGetHoldingsMethod(), Origin.getDefaultInstance())
+                  .toBuilder();
+          forged.getBranchesBuilder(0).clearPublished().addPublished(1L << 62);
+          bob.call(SyncSourceGrpc.getReleaseMethod(), forged.build());
+          assertThat(partners(pair)).isEqualTo(before);
+
+          Pump bobs = new Pump(bob.remote(), pair.source.workers);
+          for (int night = 0; night < 3; night++) {
+            pair.source.populate("main", night + "-", 1);
+            bobs.sync(pair.target.client.remote(), "", List.of("main"), 100, moved -> {});
+          }
+          assertThat(partners(pair).getPartners(0).getSnapshots())
+              .as("the admin's and his last")
+              .isEqualTo(2);
+        });
+  }
+
+  private static PartnerList partners(Pair pair) {
+    var method = SyncSourceGrpc.getListPartnersMethod();
+    return pair.source.client.call(method, method.parseRequest(InputStream.nullInputStream()));
+  }
+}
