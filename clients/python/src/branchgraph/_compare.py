@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any
 
 from branchgraph import _values
-from branchgraph._errors import Error, OutcomeUnknown, Unavailable
+from branchgraph._errors import Denied, Error, OutcomeUnknown, Unavailable
 from branchgraph._nodes import Nodes
 from branchgraph._pages import pages
 from branchgraph._values import Link, decode_link, decode_props
@@ -218,8 +218,9 @@ def _see_through(nodes: Nodes, request: merge_pb2.MergeRequest) -> merge_pb2.Mer
     try:
         while reply.HasField("progress"):
             reply = ask()
-    except Unavailable as error:
-        raise OutcomeUnknown(f"the merge may still finish; run it again. Cause: {error}") from None
+    except (Unavailable, Denied) as error:  # A revoked token is not told how its merge ended.
+        message = f"the merge may have finished, or may still; run it again. Cause: {error}"
+        raise OutcomeUnknown(message) from None
     return reply
 
 

@@ -46,8 +46,6 @@ class Route:
         self.generation = generation
         self.hint = hint
         self.own_last = 0
-        # This client has deleted the branch, which a node may take a moment longer to hear.
-        self.deleted = False
         self._lane = 0
         self._lock = threading.Lock()
 
@@ -237,8 +235,6 @@ class Conversation:
         self, node: Node, edits: list[Edit], operation: Request, attempts: Attempts
     ) -> _Attempt:
         """Sends everything. It waits only for a new connection, and for edits that go ahead."""
-        if self._route.deleted:
-            raise NotFound("the branch has been deleted")
         session = self._session_at(node)
         session.await_greeting(attempts.deadline, attempts.may_move())
         *ahead, last = _pieces(edits, operation)

@@ -12,7 +12,7 @@ from branchgraph._branch import Branch
 from branchgraph._compare import Row
 from branchgraph._conversation import Route
 from branchgraph._inherited import InheritedFrames
-from branchgraph._nodes import Nodes
+from branchgraph._nodes import Attempts, Nodes
 from branchgraph._session import M, require_unforked
 from branchgraph.v1 import branches_pb2 as pb
 
@@ -62,7 +62,12 @@ class Database:
 
     def branch(self, name: str) -> Branch:
         """Looks a branch up. Keep the result: each look-up is a call."""
-        return self._branch(self.call("Branches/GetBranch", _named(name), pb.BranchInfo))
+        attempts = Attempts(self._nodes)
+        while True:
+            node, info = attempts.ask("Branches/GetBranch", _named(name), pb.BranchInfo)
+            if not (info.unconfirmed and attempts.wants_fresh()):
+                return self._branch(info)
+            attempts.cut_off(node, info.partners)
 
     def branches(self) -> list[Branch]:
         request = pb.ListBranchesRequest()
@@ -76,9 +81,7 @@ class Database:
 
     def delete_branch(self, name: str) -> None:
         """Deletes a branch and frees its name. Its forks are unharmed."""
-        gone = self.call("Branches/DeleteBranch", _named(name), pb.BranchInfo)
-        if route := self._routes.get((gone.id, gone.generation)):
-            route.deleted = True
+        self.call("Branches/DeleteBranch", _named(name), pb.BranchInfo)
 
     def undelete_branch(self, name: str) -> Branch:
         """Brings back the most recently deleted branch of this name, within retention."""
@@ -144,7 +147,6 @@ class Database:
     def _branch(self, info: pb.BranchInfo) -> Branch:
         key = info.id, info.generation
         route = self._routes.setdefault(key, Route(self._nodes, *key, info.best_node))
-        route.deleted = False
         return Branch(self, info, route)
 
 

@@ -244,6 +244,10 @@ class Attempts:
 
     def send(self, method: str, request: Message, reply: type[M]) -> M:
         """Makes a unary call, again and elsewhere while nodes are unavailable and time is left."""
+        return self.ask(method, request, reply)[1]
+
+    def ask(self, method: str, request: Message, reply: type[M]) -> tuple[Node, M]:
+        """As `send`, with the node that answered."""
         while True:
             node = self.next("")
             sent = False
@@ -251,7 +255,7 @@ class Attempts:
                 session = node.session()
                 session.await_greeting(self.deadline, self.may_move())
                 sent = True
-                return session.call(method, request, reply, self.deadline, self.may_move())
+                return node, session.call(method, request, reply, self.deadline, self.may_move())
             except Error as error:
                 if sent and (isinstance(error, NodeLost) or self._nodes.closed):
                     self.unanswered |= not is_idempotent(method)

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class Attempts {
   private final long deadline;
   private List<Node> failedNodes = List.of();
   private @Nullable FreshSearch search;
+  private @Nullable Node last;
   private long startedAt = System.nanoTime();
   private int failures;
   private int slowFailures;
@@ -45,7 +47,9 @@ final class Attempts {
   }
 
   Node next(String hint) {
-    return next(hint, 0);
+    Node node = next(hint, 0);
+    last = node;
+    return node;
   }
 
   /** With the lane of the hinted node to use, or 0 for any. */
@@ -101,6 +105,11 @@ final class Attempts {
     } else {
       search.cutOff(node);
     }
+  }
+
+  /** As {@link #cutOff}, for the node that {@link #next(String)} gave last. */
+  void lastIsCutOff(List<String> unreached) {
+    cutOff(Objects.requireNonNull(last), unreached);
   }
 
   /** The moment at which this share of the remaining time is over. */

@@ -151,10 +151,7 @@ final class Conversation {
     private void sendPiece() {
       Session target = session;
       boolean first = target == null;
-      if (route.deleted) {
-        leave();
-        throw new NotFoundException("the branch has been deleted");
-      } else if (target == null) {
+      if (target == null) {
         // Many large transactions on one branch are better spread over the lanes.
         boolean small = edits.size() <= FEW_EDITS;
         String hint = route.nodeFor(firstEntity());

@@ -102,14 +102,23 @@ public final class Database implements AutoCloseable {
 
   /** Looks a branch up. Keep the result: each look-up is a call. */
   public Branch branch(String name) {
-    return branch(call(BranchesGrpc.getGetBranchMethod(), named(name)));
+    Futures.requireMayBlock();
+    Attempts attempts = newAttempts();
+    while (true) {
+      BranchInfo info =
+          send(BranchesGrpc.getGetBranchMethod(), named(name), attempts, new AtomicBoolean());
+      if (!info.getUnconfirmed() || !attempts.wantsFresh()) {
+        return branch(info);
+      }
+      attempts.lastIsCutOff(info.getPartnersList());
+    }
   }
 
   /** The branch that a reply describes, without a call. */
   public Branch branch(BranchInfo info) {
     var key = new BranchKey(info.getId(), info.getGeneration());
     Route route = routes.computeIfAbsent(key, same -> new Route(key, info.getBestNode()));
-    route.deleted = false;
+
     pools.forEach(pool -> pool.introduce(info.getBestNode(), info.getPartnersList()));
     return new Branch(this, info, route);
   }
@@ -128,11 +137,7 @@ public final class Database implements AutoCloseable {
 
   /** Deletes a branch and frees its name. Its forks are unharmed. */
   public void deleteBranch(String name) {
-    BranchInfo gone = call(BranchesGrpc.getDeleteBranchMethod(), named(name));
-    Route route = routes.get(new BranchKey(gone.getId(), gone.getGeneration()));
-    if (route != null) {
-      route.deleted = true;
-    }
+    call(BranchesGrpc.getDeleteBranchMethod(), named(name));
   }
 
   /** Brings back the most recently deleted branch of this name, within retention. */
@@ -244,10 +249,12 @@ public final class Database implements AutoCloseable {
     var underWay = new AtomicBoolean();
     try {
       return Merger.merge(remote, request, progress.andThen(unused -> underWay.set(true)));
-    } catch (UnavailableException e) {
+    } catch (UnavailableException | DeniedException e) {
+      // A token that has been revoked is not told how its merge ended.
       throw underWay.get()
           ? new OutcomeUnknownException(
-              "the merge may still finish; run it again. Cause: " + e.getMessage(), null)
+              "the merge may have finished, or may still; run it again. Cause: " + e.getMessage(),
+              null)
           : e;
     }
   }

@@ -68,9 +68,6 @@ final class Route {
 
   private volatile int lane;
 
-  /** This client has deleted the branch, which a node may take a moment longer to hear. */
-  volatile boolean deleted;
-
   Route(BranchKey branch, String hint) {
     this.branch = branch;
     this.hint = hint.intern(); // Thousands of branches name the same few nodes.
