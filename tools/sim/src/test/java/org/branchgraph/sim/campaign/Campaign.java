@@ -75,6 +75,7 @@ final class Campaign {
   void play(Set<Fault> faults, long meanGapMillis) {
     Graph first = main.read(Query::readThoroughly);
     setUp();
+    Rights rights = new Rights(cluster);
     List<Nemesis> nemeses = new ArrayList<>();
     if (world.chance(0.3)) {
       nemeses.add(startMirroring(Sets.intersection(faults, OF_THE_PARTNER), meanGapMillis));
@@ -83,7 +84,9 @@ final class Campaign {
     Studies studies = new Studies(cluster, main.id(), history, collects());
     startStudies(studies, world.chance(0.5));
     startStudies(studies, false);
-    LateCopies lateCopies = startLateCopies();
+    LateCopies lateCopies = new LateCopies(world, cluster.client(), main, !collects());
+    keepChanging(lateCopies::step);
+    keepChanging(rights::step);
     Nemesis nemesis = Nemesis.start(cluster, faults, meanGapMillis);
     nemeses.addFirst(nemesis);
     world.sleep(STORM_MILLIS);
@@ -94,6 +97,7 @@ final class Campaign {
     Promise.awaitAll(users);
     studies.judge();
     lateCopies.finish();
+    rights.finish();
     history.resolve(unused -> world.chance(0.05));
     readEveryBranch();
     if (collects()) {
@@ -128,17 +132,15 @@ final class Campaign {
     }
   }
 
-  private LateCopies startLateCopies() {
-    LateCopies lateCopies = new LateCopies(world, cluster.client(), main, !collects());
+  private void keepChanging(Runnable step) {
     users.add(
         world.start(
             () -> {
               while (!over) {
                 world.sleep(world.random().nextLong(CATALOG_CHANGE_GAP_MILLIS));
-                lateCopies.step();
+                step.run();
               }
             }));
-    return lateCopies;
   }
 
   private void startStudies(Studies studies, boolean restoresOnce) {

@@ -3,8 +3,6 @@ package org.branchgraph.sim.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
 import static org.branchgraph.api.ErrorCode.EXPIRED;
-import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
-import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.branchgraph.api.AlterBranchRequest;
-import org.branchgraph.api.BeginChangeRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
@@ -36,7 +33,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a few branches, their tags and tokens, one change after another. Copies of each request
@@ -47,10 +43,10 @@ final class LateCopies {
   private static final List<String> TAGS = List.of("x", "y");
   private static final String HOLDER = "late";
   private static final long LATENESS_MILLIS_MAX = 6000;
-  private static final long RETRY_MILLIS = 100;
 
   private final World world;
   private final SimClient client;
+  private final Insistence insistence;
   private final SimBranch main;
   private final boolean undeletes;
   private final CatalogModel model = new CatalogModel();
@@ -62,6 +58,7 @@ final class LateCopies {
   LateCopies(World world, SimClient client, SimBranch main, boolean undeletes) {
     this.world = world;
     this.client = client;
+    insistence = new Insistence(world, client);
     this.main = main;
     this.undeletes = undeletes;
   }
@@ -153,23 +150,6 @@ final class LateCopies {
     return BranchName.newBuilder().setName(name).build();
   }
 
-  private <Q, R> R insist(MethodDescriptor<Q, R> method, Q request) {
-    while (true) {
-      try {
-        return client.call(method, request);
-      } catch (ClientError error) {
-        if (!isOpen(error.code())) {
-          throw error;
-        }
-        world.sleep(RETRY_MILLIS);
-      }
-    }
-  }
-
-  private static boolean isOpen(@Nullable ErrorCode answer) {
-    return answer == UNAVAILABLE || answer == OUTCOME_UNKNOWN;
-  }
-
   /** A change that has its ticket. */
   private final class Request<Q> {
     private final MethodDescriptor<Q, ?> method;
@@ -182,8 +162,7 @@ final class LateCopies {
       this.method = method;
       this.forecast = forecast;
       long id = world.random().nextLong();
-      Ticket ticket =
-          insist(ChangesGrpc.getBeginChangeMethod(), BeginChangeRequest.getDefaultInstance());
+      Ticket ticket = insistence.ticket();
       message = ChangeFields.with(bare, id, ticket);
       question =
           ResolveChangeRequest.newBuilder()
@@ -203,9 +182,9 @@ final class LateCopies {
       boolean acted;
       if (world.chance(0.2)) {
         world.sleep(world.random().nextLong(10));
-        acted = insist(ChangesGrpc.getResolveChangeMethod(), question).getStamp() != 0;
+        acted = insistence.call(ChangesGrpc.getResolveChangeMethod(), question).getStamp() != 0;
       } else {
-        ErrorCode answer = ClientError.codeOf(() -> insist(method, message));
+        ErrorCode answer = ClientError.codeOf(() -> insistence.call(method, message));
         acted = answer == null;
         // A ticket from a node that lags conflicts without need, and a fault can outlast retention.
         if (answer != CONFLICT && (answer != EXPIRED || undeletes)) {
@@ -225,7 +204,7 @@ final class LateCopies {
     private void sendCopy(long delayMillis, Promise<Boolean> made) {
       world.sleep(delayMillis);
       ErrorCode answer = ClientError.codeOf(() -> client.callOnce(method, message));
-      if (!isOpen(answer)) {
+      if (!Insistence.isOpen(answer)) {
         assertThat(answer == null).as("a copy of %s got %s", this, answer).isEqualTo(made.await());
       }
     }
