@@ -195,3 +195,8 @@ The other changed files only gain tests.
 
 `Scene.awaitStored` no longer counts the empty tombstone that pruning leaves for a branch's last commit ([commit-stamps.md](commit-stamps.md)); three tests of `PruneTest` expected nothing at all to be left.
 `onlyTheLastCommitLeavesATraceAndOnlyUntilTheNext` bounds those instead. `Twins` and `History` became stricter: they no longer excuse `(bases differ)` beside a mirror.
+
+## Lists on a node that is cut off
+
+`DeletedNamesTest.aNodeThatNobodyAnswersRefusesNamesUnlessItIsCutOff` demanded that a cut-off node list the branches of its old copy, which is the
+[bug](bug-old-lists-and-tags.md). It now demands `Unavailable`. Its demand that such a node still finds a branch by name stays.

@@ -33,4 +33,5 @@ a node was frozen again before the catalog had noted its return. The short cut n
 
 ## What remains
 
-A list of branches and a mirror's name have no witness, and are `Unavailable` while the catalog is silent but not cut off.
+A mirror's name has no witness, and is `Unavailable` while the catalog is silent but not cut off. [Lists and tags](bug-old-lists-and-tags.md) always need the catalog, and a
+cut-off node [says that its names are in doubt](bug-former-holder-of-a-name.md).

@@ -30,4 +30,4 @@ commits 30 s after the command had succeeded. No wait can mend that, so the comm
 
 ## What remains
 
-A node that was named goes on accepting the token. A call that had begun before the revocation returned may finish.
+A node that was named goes on accepting the token. Calls that are under way [stop](bug-work-outlasts-its-right.md).

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Revision;
@@ -345,6 +347,15 @@ class JavaClientTest {
     db.deleteBranch(branch.name());
     db.undeleteBranch(branch.name());
     assertThat(successor.tags()).containsOnlyKeys("v1");
+  }
+
+  @Test
+  void aHandleWorksAgainOnceItsBranchIsBackThoughNobodyLookedItUp() {
+    db.deleteBranch(branch.name());
+    db.call(
+        BranchesGrpc.getUndeleteBranchMethod(),
+        BranchName.newBuilder().setName(branch.name()).build());
+    assertThat(flow(branch)).isEqualTo(1);
   }
 
   private static CompletableFuture<Long> increment(Transaction tx) {

@@ -17,6 +17,7 @@ import org.branchgraph.api.Tag;
 import org.branchgraph.api.TagList;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
@@ -56,6 +57,7 @@ record Tags(Gateway gateway) {
     return update -> {
       change.requireUnchanged(update, branch);
       Forks.requireKept(update, branch.getId(), stamp);
+      caller.requireWriterOf(Names.require(update, BranchRef.of(branch).text()));
       if (update.get(Table.PINS, key(branch, name)) != null) {
         throw ALREADY_EXISTS.because(
             "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));

@@ -8,12 +8,16 @@ import java.util.List;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Origin;
 import org.branchgraph.api.PartnerList;
+import org.branchgraph.api.PlanRequest;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.api.TokenRole;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
@@ -106,6 +110,33 @@ class SyncRightsTest {
           assertThat(partners(pair).getPartners(0).getSnapshots())
               .as("the admin's and his last")
               .isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aStepWhoseCallerHasLeftDoesNotBringBackAForgottenPartner() {
+    Pair.play(
+        1,
+        pair -> {
+          Holdings holdings =
+              pair.target.client.call(
+                  SyncTargetGrpc.getGetHoldingsMethod(), Origin.getDefaultInstance());
+          PlanRequest late =
+              PlanRequest.newBuilder().addBranches("main").setHoldings(holdings).build();
+          Frontend node = pair.source.cluster.node(0).door().frontend();
+          Lane lane = node.lane();
+          pair.world
+              .lane()
+              .on(
+                  lane,
+                  () ->
+                      node.call(
+                          SyncSourceGrpc.getPlanMethod(),
+                          SimCluster.ADMIN_TOKEN,
+                          late,
+                          lane.deadline(5000).abandonedWhen(() -> true)))
+              .settle();
+          assertThat(partners(pair).getPartnersList()).isEmpty();
         });
   }
 
