@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.view.Layer;
 
 /** The branches that are swept, and those that they inherit from, as a tree. Immutable. */
 final class Lineage {
@@ -20,25 +22,24 @@ final class Lineage {
 
   /** Unless {@code alone} is 0, all branches but that one count as deleted. */
   static Lineage of(CatalogView catalog, int alone) {
-    return new Lineage(
-        catalog
-            .branches()
-            .map(
-                each ->
-                    alone == 0 || each.getId() == alone
-                        ? each
-                        : each.toBuilder().setDeletedAt(1).build())
-            .toList());
+    return new Lineage(catalog, alone);
   }
 
-  Lineage(Collection<Branch> all) {
-    Int2ObjectMap<Branch> byId = new Int2ObjectOpenHashMap<>();
-    all.forEach(branch -> byId.put(branch.getId(), branch));
-    for (Branch heir : all) {
-      Branch branch = isSwept(heir) ? heir : null;
-      while (branch != null && branches.put(branch.getId(), branch) == null) {
-        forks.computeIfAbsent(branch.getParent(), unused -> new ArrayList<>()).add(branch);
-        branch = byId.get(branch.getParent());
+  private Lineage(CatalogView catalog, int alone) {
+    IntPredicate counts = id -> alone == 0 || id == alone;
+    for (Branch heir : catalog.branches().toList()) {
+      Branch branch = isSwept(heir) && counts.test(heir.getId()) ? heir : null;
+      while (branch != null && !branches.containsKey(branch.getId())) {
+        // A fork of a time before its parent began inherits nothing from that parent.
+        List<Layer> inherited = Snapshots.inherited(catalog, branch).layers();
+        Branch placed =
+            branch.toBuilder()
+                .setParent(inherited.isEmpty() ? 0 : inherited.getFirst().id())
+                .setDeletedAt(counts.test(branch.getId()) ? branch.getDeletedAt() : 1)
+                .build();
+        branches.put(placed.getId(), placed);
+        forks.computeIfAbsent(placed.getParent(), unused -> new ArrayList<>()).add(placed);
+        branch = catalog.branch(placed.getParent());
       }
     }
     forks.values().forEach(siblings -> siblings.sort(comparingLong(Branch::getForkedAt)));
@@ -74,6 +75,10 @@ final class Lineage {
   int parent(int layer) {
     Branch branch = branches.get(layer);
     return branch == null ? 0 : branch.getParent();
+  }
+
+  long forkedAt(int layer) {
+    return branches.getOrDefault(layer, Branch.getDefaultInstance()).getForkedAt();
   }
 
   boolean hasForks(int layer) {

@@ -28,6 +28,8 @@ final class MarkGraph {
   /** The index of homes, at its emptiest, and the stack. */
   private static final int INDEX_BYTES_PER_VERTEX = 36;
 
+  private static final int GAP_BYTES = 160;
+
   /** Nearly every step misses the cache, so many vertices are traced abreast. */
   private static final int BATCH = 64;
 
@@ -40,6 +42,9 @@ final class MarkGraph {
   private final Long2IntOpenHashMap[] homes = new Long2IntOpenHashMap[INDEX_PARTS];
   private final int[] created = new int[INDEX_PARTS];
   private final BitSet marked = new BitSet();
+
+  /** Keyed as the homes are. */
+  private final ListMultimap<Long, EntityGap> gaps = ArrayListMultimap.create();
 
   /** Vertices that have links and are no home. They are hung on their homes in their stage. */
   private final Map<TraceStage, BitSet> away = new EnumMap<>(TraceStage.class);
@@ -74,7 +79,8 @@ final class MarkGraph {
     TraceStage layers = stageOf(scan.getLayer());
     int link = 0;
     for (int i = 0; i < scan.getEntitiesCount(); i++) {
-      int vertex = vertices.add(scan.getLayer(), scan.getEntities(i), scan.getTraits(i));
+      int vertex =
+          vertices.add(scan.getLayer(), scan.getEntities(i), scan.getTraits(i), scan.getBirths(i));
       if (vertices.has(vertex, Traits.CREATED)) {
         created[part(scan.getEntities(i))]++;
       } else if (scan.getDegrees(i) > 0) {
@@ -87,6 +93,8 @@ final class MarkGraph {
     addRoots(scan.getLayer(), layers, scan.getRootsList());
     addRoots(scan.getLayer(), TraceStage.YOUTH, scan.getYoungList());
     bequests.add(scan);
+    scan.getGapsList()
+        .forEach(gap -> gaps.put(Fingerprints.inLayer(scan.getLayer(), gap.getEntity()), gap));
   }
 
   private TraceStage stageOf(int layer) {
@@ -99,19 +107,22 @@ final class MarkGraph {
 
   private void addRoots(int layer, TraceStage from, List<Long> entities) {
     if (!entities.isEmpty()) {
-      roots.put(from, vertices.add(layer, 0, 0));
+      roots.put(from, vertices.add(layer, 0, 0, 0));
       entities.forEach(vertices::addTarget);
     }
   }
 
   /** The most memory that tracing what has been added will take. */
   long bytes() {
-    return vertices.bytes() + bequests.bytes() + (long) INDEX_BYTES_PER_VERTEX * vertices.count();
+    return vertices.bytes()
+        + bequests.bytes()
+        + (long) GAP_BYTES * gaps.size()
+        + (long) INDEX_BYTES_PER_VERTEX * vertices.count();
   }
 
   /**
    * Call it for each part, on any threads, after the last {@link #add}. Returns the vertices that
-   * would be homes but for another with their fingerprint.
+   * would be homes but for another with their fingerprint, in their layer or in what it inherits.
    */
   IntList index(int part) {
     Long2IntOpenHashMap index = new Long2IntOpenHashMap(created[part]);
@@ -126,8 +137,34 @@ final class MarkGraph {
         doubles.add(vertex);
       }
     }
+    IntList rewritten =
+        IntArrayList.toList(
+            index.values().intStream().filter(vertex -> isInherited(vertex, index)));
+    rewritten.forEach(
+        vertex ->
+            index.remove(
+                Fingerprints.inLayer(vertices.layer(vertex), vertices.fingerprint(vertex))));
+    doubles.addAll(rewritten);
     homes[part] = index;
     return doubles;
+  }
+
+  /** An id that two branches each created after they parted names two entities. */
+  private boolean isInherited(int vertex, Long2IntOpenHashMap headers) {
+    for (int fork = vertices.layer(vertex);
+        lineage.parent(fork) != 0;
+        fork = lineage.parent(fork)) {
+      long inParent = Fingerprints.inLayer(lineage.parent(fork), vertices.fingerprint(vertex));
+      int below = headers.get(inParent);
+      long at = lineage.forkedAt(fork);
+      if (below != NONE
+          && vertices.born(below) <= at
+          && gaps.get(inParent).stream()
+              .noneMatch(gap -> gap.getFrom() <= at && at < gap.getUntil())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int part(long entity) {
@@ -141,7 +178,7 @@ final class MarkGraph {
     bequests.forEachInherited(
         (link, layer) -> {
           if (link.hasSource()) {
-            away(TraceStage.FORKS).set(vertices.add(layer, link.getSource(), 0));
+            away(TraceStage.FORKS).set(vertices.add(layer, link.getSource(), 0, 0));
             vertices.addTarget(link.getTarget());
           } else {
             addRoots(layer, TraceStage.FORKS, List.of(link.getTarget()));

@@ -2,6 +2,8 @@ package org.branchgraph.core.collector.mark;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 
 /**
@@ -17,7 +19,9 @@ final class Segment {
     SWEPT,
     /** It stood between the two stamps. */
     LINKED,
-    KEPT;
+    KEPT,
+    /** The entity itself did not exist between the two stamps. */
+    ABSENT;
 
     private static final Past[] ALL = values();
   }
@@ -25,10 +29,11 @@ final class Segment {
   /** The stamp of an entity that no user has written. */
   static final long NEVER = Long.MIN_VALUE;
 
-  // An entity is its fingerprint, its newest stamp and its counts, then its targets and its past.
+  // An entity is its fingerprint, two stamps and its counts, then its targets and its past.
   private static final int NEWEST = 1;
-  private static final int COUNTS = 2;
-  private static final int HEAD = 3;
+  private static final int BORN = 2;
+  private static final int COUNTS = 3;
+  private static final int HEAD = 4;
   private static final int PAST = 5;
   private static final int COUNT_BITS = 28;
   private static final int COUNT_MAX = (1 << COUNT_BITS) - 1;
@@ -89,6 +94,8 @@ final class Segment {
 
   /** Adds what it means for a mark with these branches. */
   void summarize(Lineage lineage, MarkPlan plan, LayerSummary.Builder summary) {
+    List<Branch> forks = lineage.forks(summary.getLayer(), 0, Long.MAX_VALUE);
+    long firstFork = forks.isEmpty() ? Long.MAX_VALUE : forks.getFirst().getForkedAt();
     for (int at = 0; at < words.length; at = next(at)) {
       int traits = (int) (words[at + COUNTS] >>> 2 * COUNT_BITS);
       long changed = (traits & Traits.KEPT) != 0 ? Long.MAX_VALUE : words[at + NEWEST];
@@ -98,6 +105,7 @@ final class Segment {
       int past = firstPast(at);
       if (traits != 0 || past > at + HEAD) {
         summary.addEntities(words[at]).addTraits(traits).addDegrees(past - at - HEAD);
+        summary.addBirths(words[at + BORN] > firstFork ? words[at + BORN] : 0);
       }
       for (int link = at + HEAD; link < past; link++) {
         summary.addTargets(words[link]);
@@ -132,7 +140,11 @@ final class Segment {
       if (lineage.parent(summary.getLayer()) != 0) {
         summary.addCuts(CutLink.newBuilder().setLink(link).setStamp(stamp));
       }
-    } else if (!lineage.forks(summary.getLayer(), stamp, until).isEmpty()) {
+    } else if (lineage.forks(summary.getLayer(), stamp, until).isEmpty()) {
+      return;
+    } else if (kind == Past.ABSENT) {
+      summary.addGapsBuilder().setEntity(source).setFrom(stamp).setUntil(until);
+    } else {
       BequeathedLink.Builder bequest =
           BequeathedLink.newBuilder()
               .setLink(link)
@@ -158,9 +170,10 @@ final class Segment {
       past.addElements(past.size(), new long[] {kind.ordinal(), link, target, stamp, until});
     }
 
-    void endEntity(long entity, long newest, int traits) {
+    void endEntity(long entity, long newest, long born, int traits) {
       words.add(entity);
       words.add(newest);
+      words.add(born);
       words.add(((long) traits << COUNT_BITS | past.size() / PAST) << COUNT_BITS | targets.size());
       words.addElements(words.size(), targets.elements(), 0, targets.size());
       words.addElements(words.size(), past.elements(), 0, past.size());

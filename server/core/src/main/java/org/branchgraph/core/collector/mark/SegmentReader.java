@@ -32,6 +32,7 @@ final class SegmentReader {
   private long entity;
   private int traits;
   private long newest;
+  private long born;
   private long sweptAt;
 
   SegmentReader(Walk walk, Lineage lineage, int layer) {
@@ -100,6 +101,7 @@ final class SegmentReader {
     entity = Fingerprints.of(first, ID_OFFSET, Walk.textLength(first, ID_OFFSET));
     traits = 0;
     newest = 0;
+    born = 0;
     sweptAt = 0;
     do {
       readRecord();
@@ -107,7 +109,7 @@ final class SegmentReader {
     endsInEntity = walk.isInEntityOf(first);
     if (traits != 0) {
       // The commit that swept the entity is the one commit that is no user's.
-      segment.endEntity(entity, newest == sweptAt ? Segment.NEVER : newest, traits);
+      segment.endEntity(entity, newest == sweptAt ? Segment.NEVER : newest, born, traits);
     }
   }
 
@@ -143,15 +145,23 @@ final class SegmentReader {
     walk.skipRecord();
   }
 
+  /** Before its newest few versions, an entity counts as having always been there. */
   private void readHeader() {
     byte[] first = walk.key();
-    for (; walk.isInRecordOf(first); walk.next()) {
-      if (StoredValues.isLive(walk.value())) {
-        traits |= Traits.CREATED;
+    traits |= StoredValues.isLive(walk.value()) ? 0 : Traits.DELETED;
+    long until = Long.MAX_VALUE;
+    for (int versions = 1; walk.isInRecordOf(first); walk.next(), versions++) {
+      if (versions > VERSIONS_MAX && born != 0) {
+        born = 0;
         walk.skipRecord();
         return;
+      } else if (StoredValues.isLive(walk.value())) {
+        traits |= Traits.CREATED;
+        born = walk.stamp();
+      } else {
+        segment.addPast(Past.ABSENT, 0, entity, walk.stamp(), until);
       }
-      traits |= Traits.DELETED;
+      until = walk.stamp();
     }
   }
 

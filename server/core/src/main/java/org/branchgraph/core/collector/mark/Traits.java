@@ -2,7 +2,7 @@ package org.branchgraph.core.collector.mark;
 
 /** The bits that say what a layer holds on an entity. */
 final class Traits {
-  /** The layer created it. An id that two branches created names two entities. */
+  /** The layer has had a header for it: it created the entity, or changed its type. */
   static final int CREATED = 1;
 
   /** The layer has users' records for it, and has not deleted it. */

@@ -11,6 +11,7 @@ final class Vertices {
   static final int NONE = -1;
 
   private final Longs fingerprints = new Longs();
+  private final Longs births = new Longs();
 
   /** The layer, then the traits. */
   private final Longs descriptions = new Longs();
@@ -21,8 +22,9 @@ final class Vertices {
   private final Longs targets = new Longs();
 
   /** Adds a vertex, which owns the targets added before the next. */
-  int add(int layer, long fingerprint, int traits) {
+  int add(int layer, long fingerprint, int traits, long born) {
     fingerprints.add(fingerprint);
+    births.add(born);
     descriptions.add(pair(layer, traits));
     pointers.add(pair(targets.size, NONE));
     return count() - 1;
@@ -37,11 +39,16 @@ final class Vertices {
   }
 
   long bytes() {
-    return Long.BYTES * (3L * count() + targets.size);
+    return Long.BYTES * (4L * count() + targets.size);
   }
 
   long fingerprint(int vertex) {
     return fingerprints.get(vertex);
+  }
+
+  /** No fork from before this stamp inherits it. */
+  long born(int vertex) {
+    return births.get(vertex);
   }
 
   int layer(int vertex) {
