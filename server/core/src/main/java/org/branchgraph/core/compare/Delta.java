@@ -149,7 +149,8 @@ public final class Delta {
     return read(gateway, spec.setHistory(true).build(), span, deadline);
   }
 
-  private static Page read(Gateway gateway, ScanSpec read, Span span, Deadline deadline) {
+  /** The first page of a span of one layer. */
+  public static Page read(Gateway gateway, ScanSpec read, Span span, Deadline deadline) {
     if (read.getSince() == 0) {
       return gateway.reader().layers().scan(read, span, deadline);
     }

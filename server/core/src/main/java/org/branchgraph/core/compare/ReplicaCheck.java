@@ -1,5 +1,6 @@
 package org.branchgraph.core.compare;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -44,6 +45,8 @@ final class ReplicaCheck {
   /** Of one record, the newest. A page cannot end inside a record, and must fit in memory. */
   private static final int VERSIONS_MAX = 100_000;
 
+  private static final int LARGE_VERSIONS_MAX = 256;
+
   /** What each node that answered holds, up to where all of them got. */
   private record Copies(Map<String, Set<Version>> byNode, ByteString resume) {
     Set<Version> disputed() {
@@ -60,6 +63,7 @@ final class ReplicaCheck {
   private final Layer layer;
   private final Branch branch;
   private final CheckPage.Builder result = CheckPage.newBuilder();
+  private int versionsMax = VERSIONS_MAX;
 
   ReplicaCheck(Gateway gateway, Snapshots snapshots, Layer layer, Branch branch) {
     this.gateway = gateway;
@@ -70,7 +74,7 @@ final class ReplicaCheck {
 
   CheckPage page(Range range, Deadline deadline) {
     Span span = Ranges.span(range);
-    Copies copies = read(span, layer.settledAt(), deadline);
+    Copies copies = readFitting(span, deadline);
     Set<Version> disputed = copies.disputed();
     if (!disputed.isEmpty()) {
       // Pruning reaches the replicas at different times. After a barrier, all have caught up.
@@ -97,8 +101,22 @@ final class ReplicaCheck {
     return result.build();
   }
 
+  /** Takes fewer versions of each record while a replica has no room for them. */
+  private Copies readFitting(Span span, Deadline deadline) {
+    while (true) {
+      try {
+        return read(span, layer.settledAt(), deadline);
+      } catch (Failure failure) {
+        if (failure.kind() != INVALID_ARGUMENT || versionsMax == 1) {
+          throw failure;
+        }
+        versionsMax = Math.max(1, Math.min(versionsMax / 16, LARGE_VERSIONS_MAX));
+      }
+    }
+  }
+
   private Copies read(Span span, long settledAt, Deadline deadline) {
-    ScanSpec spec = layer.spec(VERSIONS_MAX, true).setSettledAt(settledAt).setHistory(true).build();
+    ScanSpec spec = layer.spec(versionsMax, true).setSettledAt(settledAt).setHistory(true).build();
     ScanLayerRequest request = LayerReader.request(spec, List.of(span));
     Map<String, Page> pages =
         gateway

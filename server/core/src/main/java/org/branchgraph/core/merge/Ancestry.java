@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
@@ -67,6 +68,19 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
 
   Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
     return held(view, Side.of(gateway, view, deadline), branches);
+  }
+
+  /** The last stamp at which the view may have merged any of the branches; 0 if it never has. */
+  long lastMerge(View view, Side side, Collection<GlobalBranch> branches) {
+    CatalogView catalog = gateway.catalog().view();
+    Descents descents = new Descents(catalog);
+    return LongStream.concat(
+            markers(side, branches).stream().mapToLong(Version::getStamp),
+            view.layers().stream()
+                .mapToLong(
+                    layer ->
+                        descents.of(Snapshots.branch(catalog, layer.id())).getMergesUnknownUntil()))
+        .reduce(0, Math::max);
   }
 
   private static List<Version> markers(Side side, Collection<GlobalBranch> branches) {
@@ -159,11 +173,11 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
     return stretches;
   }
 
-  /** Sweeps do not count. */
+  /** Sweeps do not count. Remains name the commit before theirs, so newest versions will do. */
   boolean hasCommit(Stretch stretch) {
     for (Span span = Spans.all(); span != null; ) {
       ScanSpec.Builder spec = stretch.layer().spec(0, false).setSince(stretch.since());
-      Page page = Delta.history(gateway, spec, span, deadline.get());
+      Page page = Delta.read(gateway, spec.build(), span, deadline.get());
       if (Pages.versions(page).stream()
           .anyMatch(
               each ->

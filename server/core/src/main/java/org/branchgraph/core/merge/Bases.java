@@ -1,17 +1,18 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
@@ -62,12 +63,17 @@ record Bases(List<Side> all, boolean lackMarks) {
     return missing;
   }
 
-  List<@Nullable EntityState> states(List<String> ids) {
-    return Lists.transform(statesInEach(ids), Bases::jointState);
+  Iterator<@Nullable EntityState> states(List<String> ids) {
+    return Iterators.<List<@Nullable EntityState>, @Nullable EntityState>transform(
+        statesInEach(ids), Bases::jointState);
   }
 
   List<@Nullable ByteString> links(List<ByteString> keys) {
-    return Lists.transform(linksInEach(keys), Bases::jointLink);
+    List<@Nullable ByteString> joint = new ArrayList<>(keys.size());
+    for (var values = linksInEach(keys); values.hasNext(); ) {
+      joint.add(jointLink(values.next()));
+    }
+    return joint;
   }
 
   /**
@@ -79,7 +85,7 @@ record Bases(List<Side> all, boolean lackMarks) {
       return changes;
     }
     List<EntityChange> entities = new ArrayList<>();
-    var states = statesInEach(Lists.transform(changes.entities(), EntityChange::getId)).iterator();
+    var states = statesInEach(Lists.transform(changes.entities(), EntityChange::getId));
     for (EntityChange change : changes.entities()) {
       List<@Nullable EntityState> before = states.next();
       EntityState after = change.hasAfter() ? change.getAfter() : null;
@@ -89,7 +95,7 @@ record Bases(List<Side> all, boolean lackMarks) {
       }
     }
     List<Change> links = new ArrayList<>();
-    var values = linksInEach(Lists.transform(changes.links(), Change::key)).iterator();
+    var values = linksInEach(Lists.transform(changes.links(), Change::key));
     for (Change change : changes.links()) {
       List<@Nullable ByteString> before = values.next();
       if (Collections.frequency(before.subList(0, base), change.after()) == base) {
@@ -99,20 +105,25 @@ record Bases(List<Side> all, boolean lackMarks) {
     return new Difference.Slice(entities, links, changes.resume());
   }
 
-  private List<List<@Nullable EntityState>> statesInEach(List<String> ids) {
-    return inEach(ids.size(), base -> base.states(ids));
+  private Iterator<List<@Nullable EntityState>> statesInEach(List<String> ids) {
+    return inEach(ids, base -> base.states(ids));
   }
 
-  private List<List<@Nullable ByteString>> linksInEach(List<ByteString> keys) {
-    return inEach(keys.size(), base -> base.values(keys));
+  private Iterator<List<@Nullable ByteString>> linksInEach(List<ByteString> keys) {
+    return inEach(keys, base -> base.values(keys).iterator());
   }
 
   /** For each of the things that are read, what each base has. */
-  private <T> List<List<@Nullable T>> inEach(int count, Function<Side, List<@Nullable T>> read) {
-    List<List<@Nullable T>> byBase = all.stream().map(read).toList();
-    return IntStream.range(0, count)
-        .<List<@Nullable T>>mapToObj(i -> Lists.transform(byBase, found -> found.get(i)))
-        .toList();
+  private <T> Iterator<List<@Nullable T>> inEach(
+      List<?> things, Function<Side, Iterator<@Nullable T>> read) {
+    List<Iterator<@Nullable T>> byBase = all.stream().map(read).toList();
+    return Iterators.transform(
+        things.iterator(),
+        thing -> {
+          List<@Nullable T> found = new ArrayList<>(byBase.size());
+          byBase.forEach(base -> found.add(base.next()));
+          return found;
+        });
   }
 
   private static @Nullable ByteString jointLink(List<@Nullable ByteString> values) {

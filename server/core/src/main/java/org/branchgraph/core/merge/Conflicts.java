@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.MergeResult;
@@ -21,6 +22,7 @@ final class Conflicts {
   private static final int CHARACTERS_MAX = 200;
   private static final String ABSENT = "(none)";
   private static final String UNCLEAR = "(bases differ)";
+  private static final String UNKNOWN = "(not known)";
 
   private final MergeResult.Builder result = MergeResult.newBuilder();
 
@@ -72,12 +74,29 @@ final class Conflicts {
   }
 
   void link(Change change, @Nullable ByteString target) {
-    Link.Builder link = Keys.link(change.key());
     add(
         "link",
-        link.getSource(),
-        "%s -> %s (%s)".formatted(link.getType(), link.getTarget(), link.getKey()),
+        change.key(),
         List.of(props(change.before()), props(change.after()), props(target)));
+  }
+
+  /** The source differs thus from the target, and either may have put a value back. */
+  void unsure(EntityChange difference) {
+    add(
+        "unsure",
+        difference.getId(),
+        "",
+        List.of(
+            UNKNOWN,
+            difference.hasAfter() ? "exists" : ABSENT,
+            !difference.hasBefore() ? ABSENT : difference.hasAfter() ? "differs" : "exists"));
+  }
+
+  void unsure(Change difference) {
+    add(
+        "unsure",
+        difference.key(),
+        List.of(UNKNOWN, props(difference.after()), props(difference.before())));
   }
 
   /** Each side has replaced the same link by others. */
@@ -92,6 +111,15 @@ final class Conflicts {
                 "-> "
                     + String.join(
                         ", ", Lists.transform(links, each -> Keys.link(each).getTarget()))));
+  }
+
+  private void add(String kind, ByteString linkKey, List<String> sides) {
+    Link.Builder link = Keys.link(linkKey);
+    add(
+        kind,
+        link.getSource(),
+        "%s -> %s (%s)".formatted(link.getType(), link.getTarget(), link.getKey()),
+        sides);
   }
 
   /** The sides are the base, the source and the target. */

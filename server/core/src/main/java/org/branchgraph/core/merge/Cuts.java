@@ -214,9 +214,10 @@ final class Cuts {
 
   /** How many more of the target's entities are changed once these are kept. */
   private int changesByKeeping(List<String> ids) {
-    Iterator<@Nullable EntityState> inTheTarget = sides.target().states(ids).iterator();
+    Iterator<@Nullable EntityState> inTheTarget = sides.target().states(ids);
     int more = 0;
-    for (EntityState released : merged.states(ids)) {
+    for (var inMerge = merged.states(ids); inMerge.hasNext(); ) {
+      EntityState released = inMerge.next();
       EntityState theirs = inTheTarget.next();
       EntityState kept = requireNonNull(released).toBuilder().setKept(true).build();
       more += (released.equals(theirs) ? 1 : 0) - (kept.equals(theirs) ? 1 : 0);

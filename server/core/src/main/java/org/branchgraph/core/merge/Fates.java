@@ -1,9 +1,11 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,6 +65,11 @@ final class Fates {
     }
   }
 
+  /**
+   * What matters of an entity that one side has deleted, without the bodies, which may be large.
+   */
+  private record Deletion(String id, boolean bySource, boolean changed) {}
+
   private final Sides sides;
 
   /** Spares a hub, whose links fill many pages, from being gone through for each of them. */
@@ -84,38 +91,52 @@ final class Fates {
         recent.putLast(id, known);
       }
     }
-    List<@Nullable EntityState> base = sides.base().states(unknown);
-    List<@Nullable EntityState> source = sides.source().states(unknown);
-    List<@Nullable EntityState> target = sides.target().states(unknown);
-    List<Bodies> bodies = new ArrayList<>();
-    for (String id : unknown) {
-      int i = bodies.size();
-      bodies.add(new Bodies(id, base.get(i), source.get(i), target.get(i)));
-      verdicts.put(id, Verdict.UNDISPUTED);
-    }
-    verdicts.putAll(judge(bodies));
+    unknown.forEach(id -> verdicts.put(id, Verdict.UNDISPUTED));
+    Set<String> deleted =
+        new LinkedHashSet<>(
+            Sets.symmetricDifference(
+                new LinkedHashSet<>(sides.source().missing(unknown)),
+                new LinkedHashSet<>(sides.target().missing(unknown))));
+    deleted.removeAll(sides.base().missing(deleted));
+    List<String> disputed = List.copyOf(deleted);
+    Iterator<@Nullable EntityState> base = sides.base().states(disputed);
+    Iterator<@Nullable EntityState> source = sides.source().states(disputed);
+    Iterator<@Nullable EntityState> target = sides.target().states(disputed);
+    List<Deletion> deletions = new ArrayList<>();
+    disputed.forEach(
+        id -> deletions.add(deletion(new Bodies(id, base.next(), source.next(), target.next()))));
+    verdicts.putAll(verdictsOn(deletions));
     return verdicts;
   }
 
   /** The verdicts on those that one side has deleted. */
   Map<String, Verdict> judge(List<Bodies> all) {
-    List<Bodies> deleted = all.stream().filter(Bodies::isDeletedByOne).toList();
+    return verdictsOn(all.stream().filter(Bodies::isDeletedByOne).map(this::deletion).toList());
+  }
+
+  private Deletion deletion(Bodies each) {
+    boolean bySource = each.source() == null;
+    return new Deletion(
+        each.id(),
+        bySource,
+        sides.base().isChanged(each.base(), bySource ? each.target() : each.source()));
+  }
+
+  private Map<String, Verdict> verdictsOn(List<Deletion> deleted) {
     Set<String> unexplained =
-        sides.sourceAbsences().unexplainedEntities(ids(deleted, each -> each.source() == null));
+        sides.sourceAbsences().unexplainedEntities(ids(deleted, Deletion::bySource));
     boolean sourceWins = sides.sourceWins();
     Map<String, ByteString> linked = new HashMap<>();
-    findNewLinks(sides.target(), !sourceWins, deleted, each -> each.source() == null, linked);
-    findNewLinks(sides.source(), sourceWins, deleted, each -> each.target() == null, linked);
+    findNewLinks(sides.target(), !sourceWins, deleted, Deletion::bySource, linked);
+    findNewLinks(sides.source(), sourceWins, deleted, each -> !each.bySource(), linked);
     Map<String, Verdict> verdicts = new LinkedHashMap<>();
 
-    for (Bodies each : deleted) {
-      boolean bySource = each.source() == null;
-      boolean changed =
-          sides.base().isChanged(each.base(), bySource ? each.target() : each.source());
+    for (Deletion each : deleted) {
+      boolean changed = each.changed();
       boolean conflict =
           changed || linked.containsKey(each.id()) || unexplained.contains(each.id());
       Fate fate;
-      if (bySource) {
+      if (each.bySource()) {
         fate = conflict && !sourceWins ? Fate.KEPT : Fate.DELETED;
       } else {
         fate = conflict && sourceWins ? Fate.REVIVED : Fate.ABSENT;
@@ -131,16 +152,16 @@ final class Fates {
     return verdicts;
   }
 
-  private static List<String> ids(List<Bodies> entities, Predicate<Bodies> which) {
-    return entities.stream().filter(which).map(Bodies::id).toList();
+  private static List<String> ids(List<Deletion> entities, Predicate<Deletion> which) {
+    return entities.stream().filter(which).map(Deletion::id).toList();
   }
 
   /** A link with other props is a conflict of its own, so it counts only on the side that wins. */
   private void findNewLinks(
       Side side,
       boolean wins,
-      List<Bodies> entities,
-      Predicate<Bodies> which,
+      List<Deletion> entities,
+      Predicate<Deletion> which,
       Map<String, ByteString> first) {
     sides.forEachLink(
         side,

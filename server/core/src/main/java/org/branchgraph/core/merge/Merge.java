@@ -136,7 +136,13 @@ final class Merge {
     List<View> bases =
         new MergeBase(ancestry, gateway.catalog().refresh(deadline.get()), source, into)
             .find(request, offered, held);
-    Edits edits = compare(source, bases, fibers, outcome);
+    long exchangedUntil =
+        request.getFromForkPoint()
+            ? Math.max(
+                ancestry.lastMerge(source, Side.of(gateway, source, deadline), offered.keySet()),
+                ancestry.lastMerge(into, target, offered.keySet()))
+            : 0;
+    Edits edits = compare(source, bases, exchangedUntil, fibers, outcome);
     // Commits that cancel out count too, since another branch may have taken only the first.
     sourceHasCommits = sourceHasCommits || (isWanted() && ancestry.addsCommits(source, held));
     List<Snapshot> read = new ArrayList<>(List.of(from));
@@ -208,7 +214,9 @@ final class Merge {
         page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
   }
 
-  private Edits compare(View source, List<View> views, int fibers, Outcome outcome) {
+  /** The sides may have exchanged changes that the bases lack until that stamp. */
+  private Edits compare(
+      View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
     Absences inSource = absences(side(() -> source), () -> source, views);
     Absences inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
@@ -220,6 +228,17 @@ final class Merge {
     Edits edits = new Edits(outcome);
     UnaryOperator<Difference.Slice> picks =
         isLimited() ? Picks.of(request.getOnly(), sides)::among : all -> all;
+    View forkPoint = views.getFirst();
+    if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
+      Doubts doubts =
+          new Doubts(stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
+      page(
+          targetRead.get(),
+          source,
+          Spans.all(),
+          differences -> doubts.list(picks.apply(differences), conflicts));
+      hashesDone = 0;
+    }
     ThreeWay threeWay = new ThreeWay(sides, conflicts, edits);
     for (int i = 0; i < views.size(); i++) {
       int base = i;
@@ -232,9 +251,10 @@ final class Merge {
                   views.get(base),
                   source,
                   span,
-                  changes ->
-                      threeWay.decide(
-                          picks.apply(inSource.byUsers(bases.sinceAll(base, changes))))));
+                  changes -> {
+                    sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
+                    threeWay.decide(picks.apply(inSource.byUsers(bases.sinceAll(base, changes))));
+                  }));
     }
     if (edits.cuts() > 0 && !isStopped()) {
       cutting = sides;
@@ -284,7 +304,6 @@ final class Merge {
     int records = Math.min(FIRST_PAGE_RECORDS, most);
     for (Span span = whole; span != null; ) {
       Difference.Slice changes = difference.page(span, records, deadline.get());
-      sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
       decide.accept(changes);
       long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
       records =

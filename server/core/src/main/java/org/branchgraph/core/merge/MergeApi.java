@@ -129,7 +129,10 @@ public final class MergeApi {
     Optional<MergeResult> result =
         new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
     if (result.isEmpty()) {
-      Driver.claim(gateway, deadline, update -> newJob(update, caller, request, target))
+      Driver.claim(
+              gateway,
+              deadline,
+              update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
           .ifPresentOrElse(
               driver -> start(new LargeMerge(driver, caller, request, from)),
               () -> from.release(0, deadline));

@@ -32,7 +32,7 @@ final class MergeBase {
   private static final int BASES_MAX = 32;
 
   private static final String WAY_OUT =
-      "; check with diff that neither side has put a value back, and merge with --from-fork-point";
+      "; merge with --from-fork-point, which lists what either side may have put back";
 
   private final Ancestry ancestry;
   private final CatalogView catalog;

@@ -26,8 +26,17 @@ final class Receipts {
   private final List<Version> stored;
 
   Receipts(Side target, int source) {
-    name = "receipts of " + source;
+    name = nameFor(source);
     stored = target.read(List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED, name)))).getFirst();
+  }
+
+  private static String nameFor(int source) {
+    return "receipts of " + source;
+  }
+
+  /** Changes nothing, but conflicts with every merge from the source that is under way. */
+  static Version fence(int source) {
+    return Records.tombstone(Keys.of(Keys.ROOT, Part.MERGED, nameFor(source), "fence"));
   }
 
   @Nullable MergeResult find(long requestId) {

@@ -85,7 +85,7 @@ final class Reroutes {
     List<Set<String>> named = new ArrayList<>();
     List<Span> spans = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
-      named.add(namedInConflict(states.get(0).get(i), states.get(1).get(i), states.get(2).get(i)));
+      named.add(namedInConflict(states.get(0).next(), states.get(1).next(), states.get(2).next()));
       spans.add(Spans.entity(ids.get(i), Part.OUT, named.get(i).isEmpty() ? Part.OUT : Part.IN));
     }
     var links =

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
@@ -99,12 +100,11 @@ interface Side {
     return link ? Nans.canonicalLink(record.getValue()) : record.getValue();
   }
 
-  /** Each entity; null where it does not exist. */
-  default List<@Nullable EntityState> states(List<String> ids) {
+  /** Each entity, read as it is taken since it may be large; null where it does not exist. */
+  default Iterator<@Nullable EntityState> states(List<String> ids) {
     SpanReader bodies = bodies(ids);
-    List<@Nullable EntityState> states = new ArrayList<>(ids.size());
-    ids.forEach(id -> states.add(Entities.state(bodies)));
-    return states;
+    return Iterators.<String, @Nullable EntityState>transform(
+        ids.iterator(), id -> Entities.state(bodies));
   }
 
   default SpanReader bodies(List<String> ids) {

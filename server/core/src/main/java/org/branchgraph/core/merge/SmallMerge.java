@@ -20,16 +20,23 @@ import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.View;
 
-/** A merge in one strong transaction, which is given up as soon as it turns out too large. */
+/**
+ * A merge in one strong transaction, which is given up as soon as it turns out too large, or too
+ * slow for a busy target.
+ */
 final class SmallMerge implements Outcome {
   private static final int RECORDS_MAX = 20_000;
   private static final int BYTES_MAX = 16 << 20;
   private static final long RELEASE_MILLIS = 30_000;
 
+  /** Only a large merge can outlast a call, or stop the commits that keep overtaking it. */
+  private static final long PATIENCE_MILLIS = 5000;
+
   private final Gateway gateway;
   private final MergeRequest request;
   private final SourcePin source;
   private final Deadline deadline;
+  private final Deadline patience;
   private final NavigableMap<ByteString, Version> writes = new TreeMap<>(Spans.ORDER);
   private long records;
   private long bytes;
@@ -39,6 +46,7 @@ final class SmallMerge implements Outcome {
     this.request = request;
     this.source = source;
     this.deadline = deadline;
+    patience = deadline.halfWithin(PATIENCE_MILLIS);
   }
 
   static int recordsMax(MergeRequest request) {
@@ -77,18 +85,26 @@ final class SmallMerge implements Outcome {
             Side.of(tx),
             read,
             side -> side.after(tx),
-            () -> deadline);
+            this::nextRead);
     // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
         merge.decide(
             () -> Snapshots.view(gateway.catalog().view(), tx.branch(), Long.MAX_VALUE), 1, this);
     if (merge.isWanted()) {
+      source.requireStanding();
       writes.values().forEach(tx::write);
       result = result.toBuilder().setStamp(tx.commit()).build();
     }
     source.release(merge.marks() ? result.getStamp() : 0, deadline);
     return result;
+  }
+
+  private Deadline nextRead() {
+    if (patience.passed()) {
+      expectLongSearch();
+    }
+    return deadline;
   }
 
   @Override

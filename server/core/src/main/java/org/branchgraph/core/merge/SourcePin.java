@@ -32,6 +32,9 @@ final class SourcePin {
   /** A commit whose caller has given up is decided long before this. */
   private static final long TRIAL_SLACK = 120 * Stamps.SECOND;
 
+  /** By then a merge that is alive has ended, or has become a job. */
+  private static final long PATIENCE = 10 * Stamps.SECOND;
+
   private final Gateway gateway;
   private final Branch source;
   private final Snapshot snapshot;
@@ -84,9 +87,15 @@ final class SourcePin {
                     trial.getTarget(),
                     true,
                     deadline,
-                    tx ->
-                        new Ancestry(gateway, () -> deadline)
-                            .markedAt(Side.of(tx), trial.getSource(), trial.getStamp()));
+                    tx -> {
+                      long markedAt =
+                          new Ancestry(gateway, () -> deadline)
+                              .markedAt(Side.of(tx), trial.getSource(), trial.getStamp());
+                      if (trial.getRevoked() && markedAt == 0) {
+                        tx.write(Receipts.fence(trial.getSource()));
+                      }
+                      return markedAt;
+                    });
     gateway
         .catalog()
         .change(
@@ -110,11 +119,57 @@ final class SourcePin {
             .setSource(source.getId())
             .setTarget(target)
             .setStamp(stamp)
+            .setBeganAt(gateway.clock().now())
             .setUntil(
                 gateway.clock().now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK)
             .build();
     pinned = gateway.catalog().update(deadline, update -> pin(update, trial));
+    if (!pinned) {
+      gateway
+          .catalog()
+          .view()
+          .rows(TRIALS, opposite)
+          .forEach((other, its) -> revokeIfSilent(other, its, deadline));
+    }
     return pinned;
+  }
+
+  /** Ends the wait for a merge whose node may have died. */
+  private void revokeIfSilent(String other, Trial trial, Deadline deadline) {
+    if (gateway.clock().now() - trial.getBeganAt() < PATIENCE) {
+      return;
+    }
+    Trial revoked = trial.toBuilder().setRevoked(true).build();
+    boolean isRevoked =
+        gateway
+            .catalog()
+            .update(
+                deadline,
+                update -> {
+                  boolean silent =
+                      trial.equals(update.get(TRIALS, other))
+                          && Driver.jobOn(update, trial.getTarget()) == null;
+                  if (silent) {
+                    update.put(TRIALS, other, revoked);
+                  }
+                  return silent;
+                });
+    if (isRevoked) {
+      settle(gateway, other, revoked, deadline);
+    }
+  }
+
+  /** False once a merge in the opposite direction has given up waiting for this one. */
+  boolean stands(CatalogView catalog) {
+    Trial trial = catalog.get(TRIALS, key);
+    return !pinned || source.getMirror() || (trial != null && !trial.getRevoked());
+  }
+
+  /** The node's catalog must have been refreshed since the merge read its {@link Receipts}. */
+  void requireStanding() {
+    if (!stands(gateway.catalog().view())) {
+      throw UNAVAILABLE.because("a merge in the opposite direction has gone first; try again");
+    }
   }
 
   private boolean pin(Catalog.Update update, Trial trial) {

@@ -1,0 +1,105 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/** A merge ends, whatever goes on beside it. */
+class MergeProgressTest {
+  @Test
+  void smallMergeIntoATargetThatKeepsOvertakingItEnds() {
+    Site.play(
+        2,
+        site -> {
+          site.populate("main", "r", 100);
+          site.branch("main")
+              .fork("study")
+              .write(
+                  tx -> IntStream.range(0, 100).forEach(i -> tx.set("r" + i, Map.of("rough", 1))));
+          site.world.network().setDelay(1, 150);
+          Merges merges = new Merges(site);
+          Promise<MergeResult> merge =
+              site.world
+                  .lane()
+                  .spawn(() -> merges.run(merges.request("study", "main").setPieceRecords(0)));
+          long limit = site.world.millis() + 120_000;
+          while (!merge.isDone() && site.world.millis() < limit) {
+            SimTransaction tx = site.branch("main").weak();
+            tx.set("r" + site.world.random().nextInt(100), Map.of("flow", site.world.millis()));
+            site.world.start(() -> ClientError.codeOf(tx::commit));
+            site.world.sleep(50);
+          }
+          assertThat(merge.isDone()).isTrue();
+          assertThat(merge.await().getEntities()).isEqualTo(100);
+        });
+  }
+
+  @Test
+  void mergeDoesNotWaitLongForAnOppositeOneWhoseNodeDied() {
+    Site.play(
+        6,
+        site -> {
+          site.branch("main").fork("study");
+          site.populate("main", "m", 1);
+          site.populate("study", "s", 1);
+          Merges merges = new Merges(site);
+          SimNode doomed = site.cluster.node(0);
+          SimClient client = site.cluster.client(doomed);
+          site.world.network().setDelay(1, 20);
+          site.world.start(
+              () ->
+                  ClientError.codeOf(
+                      () ->
+                          client.call(
+                              MergesGrpc.getMergeMethod(),
+                              merges.request("study", "main").build())));
+          while (doomed.gateway().catalog().view().rows(Table.PINS, "").isEmpty()) {
+            site.world.sleep(1);
+          }
+          doomed.crash();
+
+          long began = site.world.millis();
+          merges.merge("main", "study");
+          assertThat(site.world.millis() - began).isLessThan(30_000);
+          merges.merge("study", "main");
+          assertThat(site.graph("main")).isEqualTo(site.graph("study"));
+        });
+  }
+
+  @Test
+  void recordWithAVastHistoryStopsNeitherAMergeNorACheck() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          site.populate("main", "r", 1);
+          site.branch("main").fork("fix");
+          site.branch("main").fork("study");
+          site.populate("fix", "f", 1);
+          long count = Runtime.getRuntime().maxMemory() / 8 / (1 << 20) + 2;
+          for (int i = 0; i < count; i++) {
+            String log = Integer.toString(i % 10).repeat(1 << 20);
+            site.branch("main").write(tx -> tx.set("r0", Map.of("log", log)));
+          }
+          Merges merges = new Merges(site);
+          merges.merge("main", "study");
+          merges.merge("fix", "study");
+          merges.merge("fix", "main");
+          site.populate("study", "s", 1);
+          assertThat(merges.merge("study", "main").getEntities()).isOne();
+          site.assertSound();
+        });
+  }
+}
