@@ -8,6 +8,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import com.google.common.io.Closer;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
@@ -142,6 +143,20 @@ class GrpcServerTest {
     assertThat(Status.fromThrowable(error).getDescription()).startsWith("no node 水");
     assertThat(Status.trailersFromThrowable(error).get(key("branchgraph-error")))
         .isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void takesNothingThatWouldBeTooDeepToParseInsideAnotherMessage() {
+    var nested = UnknownFieldSet.getDefaultInstance();
+    for (int depth = 0; depth < 96; depth++) {
+      var group = UnknownFieldSet.Field.newBuilder().addGroup(nested).build();
+      nested = UnknownFieldSet.newBuilder().addField(100, group).build();
+    }
+    RetireRequest deep = RetireRequest.newBuilder().setUnknownFields(nested).build();
+
+    assertThatThrownBy(() -> ClusterGrpc.newBlockingStub(with(TOKEN)).retireNode(deep))
+        .isInstanceOf(StatusRuntimeException.class);
+    assertThat(retire(with(TOKEN), "")).isNotNull();
   }
 
   @Test

@@ -9,6 +9,9 @@ import java.io.UncheckedIOException;
 
 /** Parses messages that a node of this cluster wrote. */
 public final class Protos {
+  /** Earlier releases took requests of 100 levels, and logged parts of them some levels down. */
+  private static final int DEPTH_MAX = 128;
+
   private Protos() {}
 
   public static <M> M parse(Parser<M> parser, byte[] bytes) {
@@ -20,11 +23,7 @@ public final class Protos {
     CodedInputStream input =
         UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset).newCodedInput();
     input.enableAliasing(true);
-    try {
-      return parser.parseFrom(input);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    return parse(parser, input);
   }
 
   public static <M> M parse(Parser<M> parser, byte[] bytes, int offset) {
@@ -32,8 +31,13 @@ public final class Protos {
   }
 
   public static <M> M parse(Parser<M> parser, ByteString bytes) {
+    return parse(parser, bytes.newCodedInput());
+  }
+
+  private static <M> M parse(Parser<M> parser, CodedInputStream input) {
+    input.setRecursionLimit(DEPTH_MAX);
     try {
-      return parser.parseFrom(bytes);
+      return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,6 +11,7 @@ import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.protobuf.ProtoUtils;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -29,15 +30,22 @@ final class WeighingMarshaller<Q> implements Marshaller<Q> {
   /** A message up to this size is not looked into, but taken to be as heavy as it can be. */
   private static final int GLANCE_BYTES = 4 << 10;
 
+  /**
+   * Far below the 100 levels at which parsers stop, since parts of a request, unknown fields and
+   * all, go into log entries and replies, where they lie deeper.
+   */
+  private static final int DEPTH_MAX = 32;
+
   private static final int INFLATION_STEP_BYTES = 64 << 10;
 
   private final Marshaller<Q> parser;
   private final Q blank;
   private final Shape shape;
 
-  private WeighingMarshaller(Marshaller<Q> parser) {
-    this.parser = parser;
-    blank = Objects.requireNonNull(((PrototypeMarshaller<Q>) parser).getMessagePrototype());
+  @SuppressWarnings("unchecked") // It parses messages of the blank's own type.
+  private WeighingMarshaller(Marshaller<Q> usual) {
+    blank = Objects.requireNonNull(((PrototypeMarshaller<Q>) usual).getMessagePrototype());
+    parser = (Marshaller<Q>) ProtoUtils.marshallerWithRecursionLimit((Message) blank, DEPTH_MAX);
     shape = Shape.of(((Message) blank).getDescriptorForType(), new HashMap<>());
   }
 
@@ -110,9 +118,6 @@ final class WeighingMarshaller<Q> implements Marshaller<Q> {
 
   /** About how many objects the parser will make of a message. */
   private static final class Count {
-    /** The parser's own limit. */
-    private static final int DEPTH_MAX = 100;
-
     private static final int OBJECTS_PER_UNKNOWN_FIELD = 4;
     private static final int PACKED_BYTES_PER_OBJECT = 4;
 
