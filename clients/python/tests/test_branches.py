@@ -1,8 +1,10 @@
+import gc
 from collections.abc import Callable
 from datetime import datetime, timezone
 
+import pandas as pd
 import pytest
-from cluster import eventually
+from cluster import Cluster, eventually
 from reading import props, set_flow
 
 import branchgraph
@@ -168,3 +170,18 @@ def test_every_call_through_a_deleted_branchs_handle_fails(db: Database, branch:
             call()
     assert (props(successor), successor.tags()) == ({"flow": 1}, {"v1": stamp})
     assert successor.fork_many([]) == []
+
+
+def test_history_and_diff_keep_their_database_open(cluster: Cluster, branch: Branch) -> None:
+    revisions = cluster.connect().branch(branch.name).history("a")
+    changes = cluster.connect().branch("main").diff(branch.name)
+    gc.collect()
+    assert len(list(revisions)) == 1
+    assert len(list(changes)) >= 4
+
+
+def test_a_pandas_time_without_a_zone_is_local_time(branch: Branch) -> None:
+    now = datetime.now()
+    assert branch.stamp_of(pd.Timestamp(now)) == branch.stamp_of(now)
+    with pytest.raises(branchgraph.InvalidArgument):
+        branch.stamp_of(pd.NaT)

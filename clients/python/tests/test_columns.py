@@ -146,3 +146,17 @@ def test_add_refuses_a_nan(branch: Branch) -> None:
     with pytest.raises(InvalidArgument, match="NaN"):
         branch.run(lambda tx: tx.add("a", {"flow": math.nan}))
     assert props(branch) == {"flow": 1}
+
+
+@pytest.mark.parametrize("in_fork", [3.0, 4])
+def test_a_branchs_rows_of_a_table_are_written_back_unchanged(
+    db: Database, branch: Branch, in_fork: float
+) -> None:
+    fork = branch.fork(branch.name + "-other")
+    branch.run(lambda tx: (tx.set("a", {"level": 3}), tx.set("b", {"level": 0.5})))  # type: ignore[func-returns-value]
+    fork.run(lambda tx: tx.set("a", {"level": in_fork}))
+    table = db.table([branch, fork], ["a", "b"], ["level"])
+    for each in (branch, fork):
+        before = each.digest().digest
+        each.write_frame(table.loc[each.name])
+        assert each.digest().digest == before

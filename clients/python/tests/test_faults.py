@@ -12,7 +12,7 @@ from reading import props
 
 from branchgraph import Branch, Database, OutcomeUnknown, Unavailable, _changes, connect
 from branchgraph._nodes import Attempts
-from branchgraph._session import Waiter
+from branchgraph._session import STAYS, Waiter
 from branchgraph.v1.changes_pb2 import Ticket
 
 
@@ -101,9 +101,9 @@ def test_a_timeout_at_a_node_that_is_up_does_not_call_it_down(cluster: Cluster) 
         session = db._nodes.choose("", []).session()
         never_answered = Waiter(0)
         with pytest.raises(Unavailable, match="is up, but is overloaded"):
-            session.receive(never_answered, time.monotonic() + 0.5, movable=False)
+            session.receive(never_answered, time.monotonic() + 0.5, patience=STAYS)
         with frozen(cluster, 0), pytest.raises(Unavailable, match="check that the cluster is up"):
-            session.receive(never_answered, time.monotonic() + 3, movable=False)
+            session.receive(never_answered, time.monotonic() + 3, patience=STAYS)
 
 
 def test_without_a_majority_strong_work_is_refused_and_weak_reads_go_on_once_it_is_known_gone(

@@ -97,16 +97,16 @@ def rows(frame: Any) -> dict[Any, dict[str, Any]]:
 def traffic(monkeypatch: pytest.MonkeyPatch) -> Counter[str]:
     """Counts the requests, and the rows that arrive for each part of a frame."""
     counts: Counter[str] = Counter()
-    exchange = Conversation.exchange
+    exchange = Conversation._exchange
 
-    def counted(self: Conversation, edits: Any, request: Request, begun: Any = None) -> Reply:
-        reply = exchange(self, edits, request, begun)
+    def counted(self: Conversation, request: Request) -> Reply:
+        reply = exchange(self, request)
         counts["requests"] += 1
         for frame in reply.frame.frames:
             counts[ReadFrame.Part.Name(request.frame.part)] += len(frame.ids)
         return reply
 
-    monkeypatch.setattr(Conversation, "exchange", counted)
+    monkeypatch.setattr(Conversation, "_exchange", counted)
     return counts
 
 

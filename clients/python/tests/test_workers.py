@@ -3,11 +3,12 @@
 import multiprocessing
 import os
 import pickle
+import threading
 
 import pytest
 from reading import props
 
-from branchgraph import Branch, InvalidArgument
+from branchgraph import Branch, Database, InvalidArgument
 
 
 def add_one(branch: Branch) -> tuple[int, int]:
@@ -41,3 +42,31 @@ def test_a_forked_worker_says_why_it_cannot_use_a_branch(branch: Branch) -> None
         pytest.raises(InvalidArgument, match="spawn"),
     ):
         pool.apply(add_one, [branch])
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_forked_child_cannot_go_on_with_its_parents_transaction(branch: Branch) -> None:
+    def read_on() -> None:
+        with pytest.raises(InvalidArgument, match="spawn"):
+            tx.get("b")
+
+    with branch.transaction() as tx:
+        tx.get("a")
+        child = multiprocessing.get_context("fork").Process(target=read_on)
+        child.start()
+        child.join()
+        assert tx.get("b") is not None
+    assert child.exitcode == 0
+
+
+def test_a_copy_of_the_database_has_the_senders_commits(db: Database, branch: Branch) -> None:
+    add_one(branch)
+    copy = pickle.loads(pickle.dumps(db)).branch(branch.name)
+    assert copy._route.own_last == branch._route.own_last > 0
+
+
+def test_a_program_may_join_all_threads_that_are_no_daemons(branch: Branch) -> None:
+    branch.transaction().commit_async().result()
+    ours = [thread for thread in threading.enumerate() if thread.name.startswith("branchgraph")]
+    assert "branchgraph-exit" in [thread.name for thread in ours]
+    assert all(thread.daemon for thread in ours)

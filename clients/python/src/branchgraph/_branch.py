@@ -1,14 +1,12 @@
 """Branches, as users see them."""
 
 import itertools
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future
 from datetime import datetime, timedelta, timezone
 from time import monotonic
 from typing import Any, Literal, Protocol, TypeVar
 
-from branchgraph import _changes, _compare, _values
+from branchgraph import _bulk, _changes, _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import Conflict, NodeLost, Unimplemented
@@ -18,6 +16,7 @@ from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
 from branchgraph.v1.compare_pb2 import Selection, Snapshot
+from branchgraph.v1.frames_pb2 import Frame
 from branchgraph.v1.transactions_pb2 import Begin
 
 T = TypeVar("T")
@@ -27,7 +26,6 @@ When = int | str | datetime
 
 _RETRIES_MAX = 1000
 _LOST_NODES_MAX = 3
-_PIECES_UNDER_WAY = 6
 _IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain nothing by waiting.
 
 
@@ -63,7 +61,7 @@ class Branch:
         self._nodes = route.nodes
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle, (self._database, self._info.SerializeToString(), self._route.own_last)
+        return _unpickle, (self._database, self._info.SerializeToString())
 
     def __repr__(self) -> str:
         return f"Branch({self.name!r})"
@@ -92,9 +90,9 @@ class Branch:
         begin = self._begin(isolation)
         lost_nodes = itertools.count(1)
         while True:
-            started_at = monotonic()
+            transaction = self._transaction(begin, rerunnable=True)
             try:
-                with self._transaction(begin, rerunnable=True) as transaction:
+                with transaction:
                     result = work(transaction)
                 return result
             except Conflict:
@@ -103,8 +101,8 @@ class Branch:
                     raise
             except NodeLost:
                 # A node that died is worth another run; a cluster that used up the time is not.
-                slow = monotonic() - started_at > self._nodes.config.timeout / 2
-                if slow or next(lost_nodes) > _LOST_NODES_MAX:
+                waited = monotonic() - transaction._conversation.called_at
+                if waited > self._nodes.config.timeout / 2 or next(lost_nodes) > _LOST_NODES_MAX:
                     raise
             if begin.retries > _IMMEDIATE_RETRIES:
                 backoff(begin.retries - _IMMEDIATE_RETRIES - 1)
@@ -114,22 +112,18 @@ class Branch:
 
         Returns the highest of their stamps, or None if there are no rows. After an error, some of
         the rows may have been written; writing them again is harmless.
+
+        OutcomeUnknown means that some rows may still be written. Once its `resolve` has answered,
+        none will: it gives the highest stamp if all rows were written, and otherwise None.
         """
         from branchgraph import _frames
 
-        under_way: deque[Future[int]] = deque()
-        stamps = []
-        try:
-            for piece in _frames.pieces(frame):
-                if len(under_way) == _PIECES_UNDER_WAY:
-                    stamps.append(under_way.popleft().result())
-                transaction = self.transaction("weak")
-                transaction._set_pieces([piece])
-                under_way.append(transaction.commit_async())
-        finally:
-            for commit in under_way:  # None may take effect after what the caller does next.
-                commit.exception()
-        return max([*stamps, *(commit.result() for commit in under_way)], default=None)
+        def holding(piece: tuple[Frame, int]) -> Transaction:
+            transaction = self.transaction("weak")
+            transaction._set_pieces([piece])
+            return transaction
+
+        return _bulk.commit_all(map(holding, _frames.pieces(frame)))
 
     def fork(
         self, name: str, at: When | None = None, *, ttl: float | timedelta | None = None
@@ -182,7 +176,7 @@ class Branch:
     def stamp_of(self, when: When) -> int:
         """The stamp for a tag or a time. A datetime without a zone is local time."""
         if isinstance(when, datetime):
-            when = when.astimezone(timezone.utc).isoformat()
+            when = _iso_time(when)
         if not isinstance(when, str):
             return _values.whole("the stamp", when, 1)
         request = pb.FindStampRequest(branch=self._ref, when=text("a tag or time", when))
@@ -208,7 +202,7 @@ class Branch:
         """
         only = self._selection(types, props)
         after = self._other(other)._snapshot(other_at)
-        return _compare.diff(self._nodes, self._snapshot(at), after, only)
+        return self._keeping_open(_compare.diff(self._nodes, self._snapshot(at), after, only))
 
     def merge_into(
         self,
@@ -244,7 +238,11 @@ class Branch:
 
     def history(self, id: str) -> Iterator[Revision]:
         """The stored changes to an entity's type, props and content, newest first."""
-        return _compare.history(self._nodes, self._ref, text("an id", id))
+        return self._keeping_open(_compare.history(self._nodes, self._ref, text("an id", id)))
+
+    def _keeping_open(self, items: Iterator[T]) -> Iterator[T]:
+        """Refers to the database, which closes once nothing does."""
+        yield from items
 
     def _transaction(self, begin: Begin, rerunnable: bool) -> Transaction:
         conversation = Conversation(self._route, begin, rerunnable)
@@ -275,8 +273,14 @@ class Branch:
         return branch if isinstance(branch, Branch) else self._database.branch(branch)
 
 
-def _unpickle(database: _Owner, info: bytes, own_last: int) -> Branch:
-    """Its weak reads hold what the sender had committed."""
-    branch = database._branch(pb.BranchInfo.FromString(info))
-    branch._route.committed(own_last)
-    return branch
+def _iso_time(when: datetime) -> str:
+    try:
+        # A plain one: pandas' Timestamp does not take a time without a zone for local time.
+        plain = datetime.combine(when.date(), when.timetz())
+        return plain.astimezone(timezone.utc).isoformat()
+    except (ValueError, OverflowError):
+        raise _values.refusal("the time", when, "a valid date and time") from None
+
+
+def _unpickle(database: _Owner, info: bytes) -> Branch:
+    return database._branch(pb.BranchInfo.FromString(info))

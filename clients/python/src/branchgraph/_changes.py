@@ -32,7 +32,8 @@ class Change(NamedTuple):
     def resolve(self) -> int | None:
         """Its stamp, or None if it never will be made."""
         try:
-            return self._ask(Attempts(self.nodes)) or None
+            with self.nodes.even_if_closed() as nodes:
+                return self._ask(Attempts(nodes)) or None
         except Expired:
             raise
         except Error as cause:

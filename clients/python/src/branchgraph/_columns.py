@@ -56,19 +56,33 @@ def choose(
 def table(props: Mapping[str, list[Run]], index: Any) -> Any:
     """A DataFrame, whose index ends in the entities' ids."""
     columns = {name: assemble(runs, len(index)) for name, runs in props.items()}
-    frame = pd.DataFrame(columns, index, copy=False)
+    notes = {}
     for name, runs in props.items():
-        integers = [run for run in runs if run[1].dtype.kind == "i"]
-        if integers and columns[name].dtype.kind == "f":
-            rows, values = map(np.concatenate, zip(*integers, strict=True))
-            pairs = [index.get_level_values(-1)[rows].tolist(), values.tolist()]
-            frame.attrs.setdefault(_INTEGERS, {})[name] = json.dumps(pairs)
+        if columns[name].dtype.kind == "f" and (integers := _cells(runs, "i", index)):
+            # The note goes by id alone, and in a table an id has a row for each branch.
+            if index.nlevels > 1 and not set(integers).isdisjoint(_cells(runs, "f", index)):
+                columns[name] = assemble(runs, len(index), np.dtype(object))
+            else:
+                notes[name] = json.dumps(list(zip(*integers, strict=True)))
+    frame = pd.DataFrame(columns, index, copy=False)
+    if notes:
+        frame.attrs[_INTEGERS] = notes
     return frame
 
 
-def assemble(runs: list[Run], count: int) -> Any:
-    """A column of the plainest dtype that holds every value, and every gap, exactly."""
-    dtype = _dtype([values for _, values in runs])
+def _cells(runs: list[Run], kind: str, index: Any) -> list[tuple[str, Any]]:
+    """The values of one kind, each with its id."""
+    return [
+        cell
+        for rows, values in runs
+        if values.dtype.kind == kind
+        for cell in zip(index.get_level_values(-1)[rows].tolist(), values.tolist(), strict=True)
+    ]
+
+
+def assemble(runs: list[Run], count: int, dtype: Any = None) -> Any:
+    """A column, by default of the plainest dtype that holds every value and every gap exactly."""
+    dtype = _dtype([values for _, values in runs]) if dtype is None else dtype
     column = np.full(count, None if dtype.kind == "O" else 0, dtype)
     missing = np.ones(count, bool)
     for rows, values in runs:
@@ -117,8 +131,9 @@ def take_apart(frame: Any, position: int) -> list[Run]:
     noted = frame.attrs.get(_INTEGERS, {}).get(name)
     if noted is None or values.dtype.kind != "f":
         return [(rows, values)]
-    read = dict(zip(*json.loads(noted), strict=True))
-    same = np.array([read.get(id, np.nan) for id in frame.index[rows]], float) == values
+    read = set(zip(*json.loads(noted), strict=True))
+    cells = zip(frame.index[rows], values.tolist(), strict=True)
+    same = np.fromiter((cell in read for cell in cells), bool, len(rows))
     same &= (values != 0) | ~np.signbit(values)
     return [(rows[same], values[same].astype(_DTYPES[int])), (rows[~same], values[~same])]
 

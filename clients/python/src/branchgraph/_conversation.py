@@ -1,9 +1,11 @@
 """One transaction's requests, and the search for a commit whose reply was lost."""
 
 import threading
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from time import monotonic
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from branchgraph._errors import (
     CutOff,
@@ -16,8 +18,7 @@ from branchgraph._errors import (
     from_problem,
 )
 from branchgraph._nodes import Attempts, Node, Nodes
-from branchgraph._pipeline import Started
-from branchgraph._session import Session, Waiter
+from branchgraph._session import SILENT_AFTER, STAYS, Session, Waiter
 from branchgraph.v1.transactions_pb2 import (
     Begin,
     Commit,
@@ -30,7 +31,10 @@ from branchgraph.v1.transactions_pb2 import (
     Resolve,
 )
 
+T = TypeVar("T")
+
 _PIECE_BYTES = 2 << 20
+_SMALL_BYTES = 256 << 10
 _SMALL_EDITS = 1000
 # More tries would only add to the load of a cluster that refuses because it is overloaded.
 _REFUSALS_MAX = 3
@@ -40,11 +44,11 @@ _COMMIT = Request(commit=Commit())
 class Route:
     """What a client remembers about one branch, whichever Branch object it is used through."""
 
-    def __init__(self, nodes: Nodes, branch: int, generation: int, hint: str) -> None:
+    def __init__(self, nodes: Nodes, branch: int, generation: int) -> None:
         self.nodes = nodes
         self.branch = branch
         self.generation = generation
-        self.hint = hint
+        self.hint = ""
         self.own_last = 0
         self._lane = 0
         self._lock = threading.Lock()
@@ -73,11 +77,7 @@ class _Attempt(NamedTuple):
     request: Request
     waiter: Waiter
     deadline: float
-    movable: bool
-
-    def succeeds_within(self, seconds: float) -> bool:
-        reply = self.waiter.reply if self.waiter.wait(seconds) else None
-        return reply is not None and reply.committed.stamp != 0
+    patience: float
 
 
 class Conversation:
@@ -85,12 +85,19 @@ class Conversation:
 
     Until its first reply has reached the user, a transaction is only a list of edits and can start
     afresh on any node. After that it is tied to its node, which holds its snapshot.
+
+    An interrupt, as by Ctrl-C, may come between any two steps. So all that changes the state runs
+    in `_whole`, and a call that has not come to its end there fails the transaction.
     """
 
     def __init__(self, route: Route, begin: Begin, rerunnable: bool) -> None:
         """`rerunnable` says that the caller runs it all again if the node is lost."""
         self.snapshot = 0
         self.snapshot_age = 0.0
+        self.unsent: list[Edit] = []
+        self.stamp: int | None = None
+        self.called_at = monotonic()
+        """When the last call began."""
         self.is_bulk = False
         """Its work would hold up the lane that leads the branch, and may take long."""
         self.pipeline = route.nodes.pipeline
@@ -103,24 +110,54 @@ class Conversation:
         self._anchor: str | None = None
         self._observed = False
         self._sent: Request | None = None
+        self._begun: _Attempt | None = None
+        self._in_call = False
         self._failure: Error | None = None
 
     def __del__(self) -> None:
         # A forgotten transaction would otherwise hold what it read for as long as the client lives.
         self.leave()
 
-    def exchange(
-        self, edits: list[Edit], operation: Request, begun: _Attempt | None = None
-    ) -> Reply:
-        """Sends edits and then an operation. After an error, the transaction is over."""
+    def read(self, operation: Request) -> Reply:
+        """Sends the unsent edits and then an operation. After an error, the transaction is over."""
+        return self._whole(partial(self._exchange, operation))
+
+    def start_commit(self) -> None:
+        """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
+        with suppress(Error):
+            self._whole(self._start_commit)
+
+    def commits_within(self, seconds: float) -> bool:
+        """Waits for so long at most, and says whether `commit` would now return at once."""
+        begun = self._begun
+        reply = begun.waiter.reply if begun and begun.waiter.wait(seconds) else None
+        return reply is not None and reply.committed.stamp != 0
+
+    def commit(self) -> int:
+        """Calling it again gives the same outcome."""
+        return self._whole(self._commit) if self.stamp is None else self.stamp
+
+    def _whole(self, call: Callable[[], T]) -> T:
+        if self._in_call:
+            self._fail(None)
         if self._failure is not None:
             raise self._failure
-        self._note_anchor(edits)
+        self.called_at = monotonic()
+        self._in_call = True
         try:
-            reply = self._persist(edits, operation, begun)
+            self._route.nodes.require_own_process()
+            result = call()
         except BaseException as error:
             self._fail(error)
             raise
+        self._in_call = False
+        return result
+
+    def _exchange(self, operation: Request) -> Reply:
+        self._note_anchor()
+        edits, self.unsent = self.unsent, []
+        begun, self._begun = self._begun, None
+        reply = self._persist(edits, operation, begun)
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
         self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
@@ -128,13 +165,14 @@ class Conversation:
             self._fetch_props(reply.entities, operation)
         return reply
 
-    def _fail(self, error: BaseException) -> None:
-        self._failure = error if isinstance(error, Error) else self._interrupted()
+    def _fail(self, error: BaseException | None) -> None:
+        if self._failure is None:
+            self._failure = error if isinstance(error, Error) else self._interrupted()
         self.leave()
 
-    def _note_anchor(self, edits: list[Edit]) -> None:
-        if edits and self._anchor is None:
-            self._anchor = _owner(edits[0])
+    def _note_anchor(self) -> None:
+        if self.unsent and self._anchor is None:
+            self._anchor = _owner(self.unsent[0])
 
     def _fetch_props(self, entities: Entities, read: Request) -> None:
         """Completes the last entity, which has more props than a reply can hold."""
@@ -145,45 +183,35 @@ class Conversation:
             request = Request(get=Get(ids=[entity.id], props_cursor=page.props_cursor))
             if read.HasField("edits_seen"):
                 request.edits_seen = read.edits_seen
-            page = self.exchange([], request).entities
+            page = self._exchange(request).entities
             props.update((prop.name, prop) for prop in page.found[0].entity.props)
             entity.kept |= page.found[0].entity.kept
         del entity.props[:]
         present = (prop for _, prop in sorted(props.items()) if prop.value.WhichOneof("kind"))
         entity.props.extend(present)
 
-    def start_commit(self, edits: list[Edit]) -> Started:
-        """Sends the commit now, if that takes no waiting. Otherwise all is left to `finish`."""
-        begun = None
-        if edits and self._failure is None and _are_small(edits):
-            self._note_anchor(edits)
-            try:
+    def _start_commit(self) -> None:
+        if self.unsent and _are_small(self.unsent):
+            self._note_anchor()
+            with suppress(Unavailable):  # The connection has just ended, so nothing was sent.
                 attempts = Attempts(self._route.nodes)
                 node = self._choose(attempts)
                 if self._session_at(node).greeted:
-                    begun = self._start(node, edits, _COMMIT, attempts)
-            except Unavailable:
-                pass  # The connection has just ended, so nothing was sent.
-            except Error as error:
-                self._fail(error)  # For `finish` to raise.
-            except BaseException as error:
-                self._fail(error)
-                raise
-        succeeds_within = begun.succeeds_within if begun else lambda _: False
-        return Started(succeeds_within, partial(self.commit, edits, begun))
+                    self._begun = self._start(node, self.unsent, _COMMIT, attempts)
 
-    def commit(self, edits: list[Edit], begun: _Attempt | None = None) -> int:
-        reader = self._observed and self._anchor is None and not edits
-        if reader and not self._begin.strong and self._failure is None:
+    def _commit(self) -> int:
+        reader = self._observed and self._anchor is None and not self.unsent
+        if reader and not self._begin.strong:
             self.leave()  # A weak reader has nothing to validate.
-            return self.snapshot
-        committed = self.exchange(edits, _COMMIT, begun).committed
+            self.stamp = self.snapshot
+            return self.stamp
+        committed = self._exchange(_COMMIT).committed
         while committed.unfinished:  # The node is still at work on a large delete.
-            committed = self.exchange([], _COMMIT).committed
-        stamp = committed.stamp
+            committed = self._exchange(_COMMIT).committed
         if self._anchor is not None:
-            self._route.committed(stamp)
-        return stamp
+            self._route.committed(committed.stamp)
+        self.stamp = committed.stamp
+        return self.stamp
 
     def ended(self) -> None:
         """Notes that the node has ended the transaction."""
@@ -236,29 +264,32 @@ class Conversation:
     ) -> _Attempt:
         """Sends everything. It waits only for a new connection, and for edits that go ahead."""
         session = self._session_at(node)
-        session.await_greeting(attempts.deadline, attempts.may_move())
+        session.await_greeting(attempts.deadline, attempts.patience())
         *ahead, last = _pieces(edits, operation)
-        small = not (self._observed or self.is_bulk or ahead) and len(edits) < _SMALL_EDITS
+        small = not (self._observed or self.is_bulk or ahead) and (
+            len(edits) < _SMALL_EDITS and last.ByteSize() < _SMALL_BYTES
+        )
         deadline = attempts.attempt_deadline() if small else attempts.deadline
         if self._session is None:
             self._session, self._id = session, next(self._route.nodes.sequence)
             self._begin.own_last = self._route.own_last
             self._begin.fresh_only = attempts.wants_fresh()
             (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
-        movable = (self._rerunnable or not self._observed) and attempts.may_move()
+        patience = attempts.patience() if self._rerunnable or not self._observed else STAYS
         for piece in ahead:
             piece.transaction = self._id
-            self._checked(self._noted(session.ask(piece, attempts.deadline, movable), session))
+            self._checked(self._noted(session.ask(piece, attempts.deadline, patience), session))
         last.transaction = self._id
         if last.HasField("commit"):
             last.commit.id.client = self._route.nodes.client_id
             last.commit.id.sequence = next(self._route.nodes.sequence)
+            last.commit.id.sent = session.cluster_now
             self.ended()
             if self._anchor is not None:
                 self._sent = last
-                deadline, movable = min(deadline, attempts.share(3 / 4)), attempts.may_move()
+                deadline, patience = min(deadline, attempts.share(3 / 4)), attempts.patience()
         waiter = session.send(last, deadline)
-        return _Attempt(attempts, node, session, last, waiter, deadline, movable)
+        return _Attempt(attempts, node, session, last, waiter, deadline, patience)
 
     def _finish(self, attempt: _Attempt) -> Reply:
         if attempt.request is self._sent:
@@ -299,11 +330,11 @@ class Conversation:
         """What later calls raise once one was interrupted, as by Ctrl-C."""
         if self._sent is None:
             return Unavailable("the transaction was interrupted; begin another")
-        ask = partial(_resolve, self._route, self._question(self._sent))
+        ask = partial(_resolve_later, self._route, self._question(self._sent))
         return OutcomeUnknown("the commit was interrupted; call resolve() to learn its fate", ask)
 
     def _receive(self, attempt: _Attempt) -> Reply:
-        reply = attempt.session.receive(attempt.waiter, attempt.deadline, attempt.movable)
+        reply = attempt.session.receive(attempt.waiter, attempt.deadline, attempt.patience)
         return self._noted(reply, attempt.session)
 
     def _noted(self, reply: Reply, session: Session) -> Reply:
@@ -319,10 +350,15 @@ class Conversation:
         raise Unavailable(str(problem)) if isinstance(problem, OutcomeUnknown) else problem
 
 
-def _resolve(route: Route, question: Resolve, attempts: Attempts | None = None) -> int | None:
+def _resolve_later(route: Route, question: Resolve) -> int | None:
+    with route.nodes.even_if_closed() as nodes:
+        return _resolve(route, question, Attempts(nodes), committing=False)
+
+
+def _resolve(
+    route: Route, question: Resolve, attempts: Attempts, committing: bool = True
+) -> int | None:
     """The commit's stamp, or None if it never will commit."""
-    committing = attempts is not None
-    attempts = attempts or Attempts(route.nodes)
     try:
         while True:
             node = attempts.next(route.hint)
@@ -340,14 +376,14 @@ def _resolve(route: Route, question: Resolve, attempts: Attempts | None = None) 
             raise
         raise OutcomeUnknown(
             f"the commit's outcome is unknown; call resolve() to ask again. Cause: {cause}",
-            partial(_resolve, route, question),
+            partial(_resolve_later, route, question),
         ) from None
 
 
 def _ask_fate(session: Session, question: Resolve, attempts: Attempts) -> int:
     deadline = attempts.attempt_deadline()
-    session.await_greeting(deadline, movable=True)
-    reply = session.ask(Request(resolve=question), deadline, movable=True)
+    session.await_greeting(deadline, SILENT_AFTER)
+    reply = session.ask(Request(resolve=question), deadline, SILENT_AFTER)
     if not reply.HasField("committed"):
         raise from_problem(reply.problem)
     return reply.committed.stamp

@@ -37,7 +37,7 @@ class Database:
     """A client of one cluster. May be shared between threads.
 
     It closes by itself once it, its branches and its transactions are no longer referred to.
-    Pickled, as for a worker process, it is its config, with the token.
+    Pickled, as for a worker process, it is its config, with the token, and its last stamps.
     """
 
     def __init__(self, config: _config.Config) -> None:
@@ -48,7 +48,8 @@ class Database:
         self._finalizer = weakref.finalize(self, self._nodes.close)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle, (self._nodes.config,)
+        own_lasts = {key: route.own_last for key, route in self._routes.copy().items()}
+        return _unpickle, (self._nodes.config, {key: at for key, at in own_lasts.items() if at})
 
     def __enter__(self) -> "Database":
         return self
@@ -145,19 +146,24 @@ class Database:
         return _changes.named(self._nodes, change).resolve()
 
     def _branch(self, info: pb.BranchInfo) -> Branch:
-        key = info.id, info.generation
-        route = self._routes.setdefault(key, Route(self._nodes, *key, info.best_node))
+        route = self._route((info.id, info.generation))
+        route.hint = route.hint or info.best_node
         return Branch(self, info, route)
+
+    def _route(self, key: tuple[int, int]) -> Route:
+        return self._routes.setdefault(key, Route(self._nodes, *key))
 
 
 _unpickled: dict[_config.Config, Database] = {}
 
 
-def _unpickle(config: _config.Config) -> Database:
+def _unpickle(config: _config.Config, own_lasts: dict[tuple[int, int], int]) -> Database:
     """All tasks of a worker share one client. It must not raise, which would hang a pool."""
     database = _unpickled.get(config)
     if database is None or database._nodes.closed:
         database = _unpickled[config] = Database(config)
+    for key, stamp in own_lasts.items():  # Its weak reads hold what the sender had committed.
+        database._route(key).committed(stamp)
     return database
 
 

@@ -12,6 +12,20 @@ from collections.abc import Callable
 from contextlib import suppress
 
 
+class _Unjoined(threading.Thread):
+    """The process waits for it, but a program that joins all threads except daemons must not."""
+
+    _passes_for_daemon = False
+
+    @property
+    def daemon(self) -> bool:
+        return self._passes_for_daemon
+
+    @daemon.setter
+    def daemon(self, value: bool) -> None:
+        self._passes_for_daemon = value
+
+
 def call_before_exit(last_work: Callable[[], None]) -> None:
     """Call it once in a process. If that is ending already, the work is done now."""
     main = threading.main_thread()
@@ -19,9 +33,11 @@ def call_before_exit(last_work: Callable[[], None]) -> None:
     try:
         if in_main and not main.is_alive():
             raise RuntimeError("threads have been waited for already")
-        threading.Thread(
+        last = _Unjoined(
             target=_after_all_threads, args=(last_work,), name="branchgraph-exit", daemon=False
-        ).start()
+        )
+        last.start()
+        last.daemon = True
     except RuntimeError:
         last_work()
         return

@@ -6,7 +6,9 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import replace
 from time import monotonic
 
 from google.protobuf import descriptor_pool
@@ -17,11 +19,12 @@ from branchgraph._config import Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
 from branchgraph._pace import RetryBudget
 from branchgraph._pipeline import Pipeline
-from branchgraph._session import SLOW, M, Session
+from branchgraph._session import SILENT_AFTER, SLOW, M, Session
 from branchgraph.v1.transactions_pb2 import Replies
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
+_RECONNECTION_GAP = 1.0
 _RESERVE = 0.15
 _OTHER_CANDIDATES = 8
 _LONG_QUEUE_MILLIS = 300
@@ -138,6 +141,7 @@ class Nodes:
         self.client_id = secrets.randbits(64)
         self.sequence = itertools.count(1)
         self._process = os.getpid()
+        self._reconnecting = threading.Lock()
         self._by_address = {address: Node(address, self) for address in config.nodes}
         # Serves whatever has no better place, so that a small client needs one connection.
         self._home = _random.choice(list(self._by_address.values()))
@@ -145,13 +149,16 @@ class Nodes:
     def __len__(self) -> int:
         return len(self._by_address)
 
-    def choose(self, hint: str, avoid: Sequence[Node]) -> Node:
-        """`hint` is the address that the cluster recommends; `avoid` have failed the caller."""
+    def require_own_process(self) -> None:
         if self._process != os.getpid():  # Its commits' ids would also be the parent's.
             raise InvalidArgument(
                 "a connection does not survive fork(); use threads, or start processes with"
                 " multiprocessing.get_context('spawn')"
             )
+
+    def choose(self, hint: str, avoid: Sequence[Node]) -> Node:
+        """`hint` is the address that the cluster recommends; `avoid` have failed the caller."""
+        self.require_own_process()
 
         def fits(node: Node) -> bool:
             return node not in avoid and node.is_healthy()
@@ -192,6 +199,36 @@ class Nodes:
         if replies.queued_millis > _LONG_QUEUE_MILLIS:
             self.pipeline.hold_back()
 
+    def keep_in_touch(self) -> None:
+        """Only an open session tells of new nodes, so an idle client must not be left without."""
+        if not self.config.pinned and not self.closed and self._reconnecting.acquire(False):
+            with suppress(RuntimeError):  # The process is ending.
+                threading.Thread(
+                    target=self._reconnect, name="branchgraph-reconnect", daemon=True
+                ).start()
+
+    def _reconnect(self) -> None:
+        with suppress(InvalidArgument):  # The database was closed.
+            while not self._find(Node.is_responsive):
+                time.sleep(_RECONNECTION_GAP)
+                _random.choice(list(self._by_address.values())).session()
+            self._reconnecting.release()
+            if not self._find(Node.is_responsive):
+                self.keep_in_touch()
+
+    @contextmanager
+    def even_if_closed(self) -> Iterator["Nodes"]:
+        """For learning an outcome, which is often asked for after `with` has closed the client."""
+        self.require_own_process()
+        if not self.closed:
+            yield self
+            return
+        stand_in = Nodes(replace(self.config, nodes=tuple(self._by_address)))
+        try:
+            yield stand_in
+        finally:
+            stand_in.close()
+
     def has_alternative_to(self, address: str) -> bool:
         return bool(
             self._find(lambda n: n.address != address and (n.is_healthy() or n.is_responsive()))
@@ -230,7 +267,7 @@ class Attempts:
     """One call's tries: where to go next, how long to wait, and when to give up."""
 
     def __init__(self, nodes: Nodes, timeout: float | None = None) -> None:
-        self._nodes = nodes
+        self.nodes = nodes
         self._started_at = monotonic()
         self.deadline = self._started_at + (timeout or nodes.config.timeout)
         self.unanswered = False
@@ -253,11 +290,11 @@ class Attempts:
             sent = False
             try:
                 session = node.session()
-                session.await_greeting(self.deadline, self.may_move())
+                session.await_greeting(self.deadline, self.patience())
                 sent = True
-                return node, session.call(method, request, reply, self.deadline, self.may_move())
+                return node, session.call(method, request, reply, self.deadline, self.patience())
             except Error as error:
-                if sent and (isinstance(error, NodeLost) or self._nodes.closed):
+                if sent and (isinstance(error, NodeLost) or self.nodes.closed):
                     self.unanswered |= not is_idempotent(method)
                 if not (isinstance(error, Unavailable) and self.failed(node)):
                     raise
@@ -272,7 +309,7 @@ class Attempts:
             backoff(self._failures)
         self._started_at = monotonic()
         if self._stale_node is None:
-            return self._nodes.choose(hint, self._failed_nodes)
+            return self.nodes.choose(hint, self._failed_nodes)
         left = [node for node in self._candidates if not node.is_out_of_reach()]
         self._candidates = left[1:] + left[:1]
         return left[0] if left else self._stale_node
@@ -280,7 +317,7 @@ class Attempts:
     def wants_fresh(self) -> bool:
         """Whether a node besides the one just chosen might have a fresh snapshot."""
         if self._stale_node is None:
-            return len(self._nodes) > 1 or not self._nodes.config.pinned
+            return len(self.nodes) > 1 or not self.nodes.config.pinned
         return bool(self._candidates)
 
     def cut_off(self, node: Node, unreached: Iterable[str]) -> None:
@@ -288,21 +325,23 @@ class Attempts:
         node.shunned_until = monotonic() + _SHUN_TIME
         if self._stale_node is None:
             self._stale_node = node
-            self._candidates = self._nodes.candidates(unreached)
+            self._candidates = self.nodes.candidates(unreached)
             for candidate in self._candidates:  # So that those out of reach fall silent together.
                 candidate.session()
         self._candidates = [each for each in self._candidates if each is not node]
 
-    def may_move(self) -> bool:
-        """When several nodes seem silent, the likelier cause is a slow line."""
-        return self._slow_failures < 2 or bool(self._candidates)
+    def patience(self) -> float:
+        """The silence after which to leave a node. It grows when all nodes seem to be slow."""
+        if self._slow_failures < 2 or self._candidates:
+            return SILENT_AFTER
+        return SILENT_AFTER * 2.0 ** min(self._slow_failures, 5)
 
     def attempt_deadline(self) -> float:
         """The deadline of an attempt that could be repeated.
 
         The first two leave time for other nodes, since a broken link spoils both of its ends.
         """
-        others = self._stale_node is None and len(self._nodes) > len(self._failed_nodes) + 1
+        others = self._stale_node is None and len(self.nodes) > len(self._failed_nodes) + 1
         if not others or self._failures > 1:
             return self.deadline
         return self.share(1 / 2 if self._failures else 1 / 4)

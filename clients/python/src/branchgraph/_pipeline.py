@@ -23,13 +23,25 @@ _TROUBLE_THREADS = 64
 _log = logging.getLogger("branchgraph")
 
 
-class Started(NamedTuple):
-    """A commit that has been begun."""
+class AsyncCommit(NamedTuple):
+    """The steps of a commit. The first and the last are given its future."""
 
+    start: Callable[["Future[int]"], None]
     succeeds_within: Callable[[float], bool]
     """Waits for so many seconds at most, and says whether `finish` would now return at once."""
-    finish: Callable[[], int]
-    """Does what a blocking commit does from there on."""
+    finish: Callable[["Future[int]"], int]
+    """Does what a blocking commit does from there on, also if `start` was interrupted."""
+
+
+class _Condition(threading.Condition):
+    """Its `with` calls the lock directly. The base's own methods can be interrupted holding it."""
+
+    def __init__(self) -> None:
+        self._mutex = threading.RLock()
+        super().__init__(self._mutex)
+
+    __enter__ = property(lambda self: self._mutex.__enter__)
+    __exit__ = property(lambda self: self._mutex.__exit__)
 
 
 class _UnreadError:
@@ -58,6 +70,10 @@ class _Outcome(Future[int]):
     """A commit's future. An error that nobody reads is logged once nobody can any more."""
 
     _error: _UnreadError | None = None
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._condition = _Condition()
 
     def __del__(self) -> None:
         self.report()
@@ -128,16 +144,16 @@ class Pipeline:
     """
 
     def __init__(self) -> None:
-        self._sent: SimpleQueue[tuple[Started, _Outcome, float] | None] = SimpleQueue()
-        self._troubled: deque[tuple[Started, _Outcome]] = deque()
+        self._sent: SimpleQueue[tuple[AsyncCommit, _Outcome, float] | None] = SimpleQueue()
+        self._troubled: deque[tuple[AsyncCommit, _Outcome]] = deque()
         self._trouble_threads = 0
         self._collector: threading.Thread | None = None
-        self._changed = threading.Condition(threading.Lock())
-        self._under_way = 0
+        self._changed = _Condition()
+        self._under_way: set[_Outcome] = set()
         self._held_back_until = 0.0
         self._thread = threading.local()
 
-    def submit(self, start: Callable[[], Started]) -> "Future[int]":
+    def submit(self, commit: AsyncCommit) -> "Future[int]":
         """Waits for room, unless it is called by a future's callback, which holds up the rest."""
         outcome = _Outcome()
         outcome.set_running_or_notify_cancel()
@@ -145,15 +161,17 @@ class Pipeline:
             _process.note_pipeline(self)
         if self._in_callback():  # An answer has led to a new commit, as in a loop.
             caller.released()
-        if not self._admit():
-            _settle(start(), outcome)
-            outcome.report()
-            return outcome
+        admitted, late_at = True, 0.0
         try:
-            self._sent.put((start(), outcome, monotonic() + _PATIENCE))
-        except BaseException:
-            self._ended()
-            raise
+            admitted = self._admit(outcome)
+            commit.start(outcome)
+            late_at = monotonic() + _PATIENCE
+        finally:
+            if admitted:  # However far it has come, only the collector ends it.
+                self._sent.put((commit, outcome, late_at))
+        if not admitted:
+            _settle(commit, outcome)
+            outcome.report()
         return outcome
 
     def hold_back(self) -> None:
@@ -173,16 +191,16 @@ class Pipeline:
                 self._collector = None
                 self._sent.put(None)
 
-    def _admit(self) -> bool:
+    def _admit(self, outcome: _Outcome) -> bool:
         """False once the process is ending, when nothing would wait for the commit."""
         with self._changed:
-            while self._under_way >= self._room() and not self._in_callback():
+            while len(self._under_way) >= self._room() and not self._in_callback():
                 self._changed.wait()
             if _process.ending and not self._in_callback():
                 return False
             if self._collector is None:
                 self._collector = _start_daemon(self._collect)
-            self._under_way += 1
+            self._under_way.add(outcome)
             return True
 
     def _room(self) -> int:
@@ -224,22 +242,19 @@ class Pipeline:
             self._finish(*troubled)
             del troubled  # It may be all that keeps the database, whose closing takes the lock.
 
-    def _finish(self, commit: Started, outcome: _Outcome) -> None:
+    def _finish(self, commit: AsyncCommit, outcome: _Outcome) -> None:
         self._thread.finishes = True
         try:
             _settle(commit, outcome)
         finally:
-            self._ended()
-
-    def _ended(self) -> None:
-        with self._changed:
-            self._under_way -= 1
-            self._changed.notify_all()
+            with self._changed:
+                self._under_way.discard(outcome)
+                self._changed.notify_all()
 
 
-def _settle(commit: Started, outcome: _Outcome) -> None:
+def _settle(commit: AsyncCommit, outcome: _Outcome) -> None:
     try:
-        stamp = commit.finish()
+        stamp = commit.finish(outcome)
     except BaseException as error:
         outcome.fail(error)
     else:

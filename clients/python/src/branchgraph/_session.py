@@ -1,6 +1,7 @@
 """One connection to one node, with the stream that carries its transactions."""
 
 import itertools
+import math
 import os
 import threading
 from collections.abc import Callable, Iterator
@@ -19,10 +20,12 @@ from branchgraph.v1.transactions_pb2 import Replies, Reply, Request, Requests
 M = TypeVar("M", bound=Message)
 
 SLOW = 0.5  # A node that takes this long to fail a call may be cut off from the majority.
+SILENT_AFTER = 0.75
+STAYS = math.inf  # The patience of a call that no other node could take over.
 _PING_WHEN_WAITING = 0.2
 _PING_WHEN_IDLE = 5.0
 _LATE_AFTER = 0.15
-_SILENT_AFTER = 0.75
+_SECOND_LINE_AFTER = 0.25
 _DEAD_AFTER = 30.0
 _BATCH_BYTES = 256 << 10
 # Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
@@ -61,6 +64,8 @@ class Cluster(Protocol):
 
     def learn(self, address: str, replies: Replies) -> None: ...
 
+    def keep_in_touch(self) -> None: ...
+
 
 _Outgoing = tuple[bytes, bool]
 """A serialized batch, and whether its caller is in a hurry."""
@@ -86,6 +91,10 @@ class Session:
 
     There is no timer thread. A caller that has waited for a while pings the node, which tells a
     slow request from a frozen node, and the stream's own sender renews idle transactions.
+
+    On a slow line a ping queues behind large messages. So a call leaves the node only if that is
+    silent on a second connection too, which carries nothing but pings. A call's `patience` is the
+    silence, in seconds, after which it leaves.
     """
 
     def __init__(self, address: str, lane: int, cluster: Cluster) -> None:
@@ -96,11 +105,14 @@ class Session:
         self.end: Error | None = None
         self.greeted = False
         self.draining = False
+        self.cluster_now = 0
         self._cut_off = False
         self._cluster = cluster
         self._heard_at = self.opened_at
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
-        self._cluster_now = 0
+        self._lane = lane
+        self._second_line: Session | None = None
+        self._second_line_lock = threading.Lock()
         self._settled = threading.Event()  # Greeted, or ended.
         self._ids = itertools.count(1)
         self._waiters: dict[int, Waiter] = {}
@@ -120,17 +132,17 @@ class Session:
         return self.greeted and self._silence() > _LATE_AFTER
 
     def is_silent(self) -> bool:
-        return self._silence() > _SILENT_AFTER
+        return self._silence() > SILENT_AFTER
 
-    def await_greeting(self, deadline: float, movable: bool) -> None:
+    def await_greeting(self, deadline: float, patience: float) -> None:
         """Raises unless requests can be sent. Until it returns, the node has received none."""
         if not self.greeted:
-            self._await(self._settled.wait, deadline, movable)
+            self._await(self._settled.wait, deadline, patience)
         if self.end is not None:
             raise self._end_error()
 
-    def ask(self, request: Request, deadline: float, movable: bool) -> Reply:
-        return self.receive(self.send(request, deadline), deadline, movable)
+    def ask(self, request: Request, deadline: float, patience: float) -> Reply:
+        return self.receive(self.send(request, deadline), deadline, patience)
 
     def send(self, request: Request, deadline: float) -> Waiter:
         """Sends a request, after the greeting."""
@@ -138,19 +150,16 @@ class Session:
         left = deadline - monotonic()
         # The node gets less time than the client, so that its answer arrives.
         request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
-        if request.HasField("commit"):
-            request.commit.id.sent = self._cluster_now
         batch = _batch_of(request)
         self._waiters[number] = waiter = Waiter(number)
         if self.end is None:
             self._outbox.put((batch, caller.is_hurried()))
         return waiter
 
-    def receive(self, waiter: Waiter, deadline: float, movable: bool) -> Reply:
-        """`movable` gives up as soon as the node falls silent, if another node could take over."""
+    def receive(self, waiter: Waiter, deadline: float, patience: float) -> Reply:
         try:
             if self.end is None and waiter.reply is None:
-                self._await(waiter.wait, deadline, movable)
+                self._await(waiter.wait, deadline, patience)
                 caller.released()
         finally:
             self._waiters.pop(waiter.number, None)
@@ -166,7 +175,7 @@ class Session:
             self._outbox.put((_batch_of(request), False))
 
     def call(
-        self, method: str, request: Message, reply: type[M], deadline: float, movable: bool
+        self, method: str, request: Message, reply: type[M], deadline: float, patience: float
     ) -> M:
         """One attempt at a unary call, after the greeting."""
         try:
@@ -177,17 +186,17 @@ class Session:
             raise self._end_error() from None
         done = threading.Event()
         future.add_done_callback(lambda _: done.set())
-        slow_at = monotonic() + SLOW
+        slow_at = monotonic() + SLOW * patience / SILENT_AFTER
 
         def wait(seconds: float) -> bool:
             if done.wait(seconds):
                 return True
-            if movable and self._cut_off and monotonic() > slow_at and self._has_alternative():
+            if self._cut_off and monotonic() > slow_at and self._has_alternative():
                 raise NodeLost.at(self.address, "it is cut off from the other nodes")
             return False
 
         try:
-            self._await(wait, deadline, movable)
+            self._await(wait, deadline, patience)
             return reply.FromString(future.result())
         except grpc.RpcError as failure:
             if failure.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
@@ -216,26 +225,55 @@ class Session:
             return NodeLost.slow(self.address)
         return NodeLost.at(self.address, "the time ran out")
 
-    def _await(self, wait: Callable[[float], bool], deadline: float, movable: bool) -> None:
+    def _await(self, wait: Callable[[float], bool], deadline: float, patience: float) -> None:
         deadline -= 0.02  # The error is due within the timeout, not just after it.
         while not wait(max(0, min(deadline - monotonic(), 0.1))):
             now = monotonic()
             if now >= deadline:
                 raise self._timed_out()
-            if movable and self.is_silent() and self._has_alternative():
+            if patience != STAYS and self._is_frozen(patience):
                 raise NodeLost.at(self.address, "it fell silent")
-            if self._pinged_at is None and now - self._heard_at > _PING_WHEN_WAITING:
-                self._pinged_at = now
-                self._outbox.put((_PING, False))
+            self._ping_if_due()
             self._check_alive()
+
+    def _ping_if_due(self) -> None:
+        if self._pinged_at is None and monotonic() - self._heard_at > _PING_WHEN_WAITING:
+            self._pinged_at = monotonic()
+            self._outbox.put((_PING, False))
+
+    def _is_frozen(self, patience: float) -> bool:
+        """Whether the node has been silent for that long, and another could take over."""
+        if self._silence() <= _SECOND_LINE_AFTER or not self._has_alternative():
+            return False
+        if self.greeted:
+            second = self._open_second_line()
+            second._ping_if_due()
+            if second.end is None and second._silence() <= patience - _SECOND_LINE_AFTER:
+                return False
+        return self._silence() > patience
+
+    def _open_second_line(self) -> "Session":
+        with self._second_line_lock:
+            second = self._second_line
+            if second is None or (second.end and second.opened_at < self._heard_at):
+                second = self._second_line = Session(self.address, self._lane, self._cluster)
+        if self.end is not None:
+            second._abort(self.end)
+        return second
 
     def _silence(self) -> float:
         pinged_at = self._pinged_at
         return 0 if pinged_at is None else monotonic() - pinged_at
 
     def _check_alive(self) -> None:
-        if self._silence() > _DEAD_AFTER:
-            self._abort(NodeLost.at(self.address, "it has been silent for 30 s"))
+        # One message may take as long as a call.
+        limit = max(_DEAD_AFTER, self._cluster.config.timeout if self._is_only_slow() else 0)
+        if self._silence() > limit:
+            self._abort(NodeLost.at(self.address, f"it has been silent for {limit:.0f} s"))
+
+    def _is_only_slow(self) -> bool:
+        second = self._second_line
+        return second is not None and second.end is None and second._heard_at > self._heard_at + 1
 
     def _end_error(self) -> Error:
         """A copy, since several threads raise it."""
@@ -279,11 +317,15 @@ class Session:
             for number in list(self._waiters):
                 self._hand_over(number, None)
             self._channel.close()
+            if self._second_line is not None:
+                self._second_line._abort(self.end)
+            if self.greeted:
+                self._cluster.keep_in_touch()
 
     def _receive(self, replies: Replies) -> None:
         self._heard_at = monotonic()
         self._pinged_at = None
-        self._cluster_now = max(self._cluster_now, replies.now)
+        self.cluster_now = max(self.cluster_now, replies.now)
         self.draining |= replies.draining
         self._cut_off = replies.cut_off
         self._cluster.learn(self.address, replies)

@@ -11,7 +11,7 @@ from branchgraph import _values
 from branchgraph._conversation import Conversation
 from branchgraph._errors import InvalidArgument
 from branchgraph._inherited import InheritedFrames
-from branchgraph._pipeline import Started
+from branchgraph._pipeline import AsyncCommit
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
 from branchgraph.v1.frames_pb2 import Frame, FramePage, ReadFrame
@@ -53,11 +53,9 @@ class Transaction:
         self._conversation = conversation
         self._owner = owner  # A database closes once nothing refers to it.
         self._lock = threading.Lock()
-        self._unsent: list[Edit] = []
         self._edit_count = 0
         self._edit_bytes = 0
         self._state: Literal["open", "committing", "rolled back"] = "open"
-        self._stamp: int | None = None
         self._outcome: Future[int] | None = None
 
     def __reduce__(self) -> NoReturn:
@@ -80,7 +78,7 @@ class Transaction:
     @property
     def stamp(self) -> int | None:
         """The commit's stamp, or None if it has not committed."""
-        return self._stamp
+        return self._conversation.stamp
 
     @property
     def snapshot(self) -> int:
@@ -364,9 +362,7 @@ class Transaction:
                 raise _over()
             self._state = "committing"
             if self._outcome is None:
-                if self._stamp is None:
-                    self._stamp = self._conversation.commit(self._take_edits())
-                return self._stamp
+                return self._conversation.commit()
         return self._outcome.result()
 
     def commit_async(self) -> "Future[int]":
@@ -380,25 +376,26 @@ class Transaction:
             if self._outcome is None:
                 if self._state != "open":
                     raise _over()
-                self._outcome = self._conversation.pipeline.submit(self._start_commit)
+                conversation = self._conversation
+                return conversation.pipeline.submit(
+                    AsyncCommit(self._start_commit, conversation.commits_within, self._end_commit)
+                )
             return self._outcome
 
-    def _start_commit(self) -> Started:
-        started = self._conversation.start_commit(self._unsent)
-        self._state, self._unsent = "committing", []
+    def _start_commit(self, outcome: "Future[int]") -> None:
+        self._outcome, self._state = outcome, "committing"
+        self._conversation.start_commit()
 
-        def finish() -> int:
-            self._stamp = started.finish()
-            return self._stamp
-
-        return Started(started.succeeds_within, finish)
+    def _end_commit(self, outcome: "Future[int]") -> int:
+        # An interrupt before the start has left the transaction open, and that future with nobody.
+        return self._conversation.commit() if outcome is self._outcome else 0
 
     def rollback(self) -> None:
         """Drops the edits. Does nothing once the transaction is over."""
         with self._lock:
             if self._state == "open":
                 self._state = "rolled back"
-                self._unsent = []
+                self._conversation.unsent = []
                 self._conversation.leave()
 
     def _edit(self, edit: Edit) -> None:
@@ -417,17 +414,13 @@ class Transaction:
                 )
             self._edit_count += count
             self._edit_bytes += size
-            self._unsent += edits
-
-    def _take_edits(self) -> list[Edit]:
-        edits, self._unsent = self._unsent, []
-        return edits
+            self._conversation.unsent += edits
 
     def _ask(self, operation: Request) -> Reply:
         with self._lock:
             if self._state != "open":
                 raise _over()
-            return self._conversation.exchange(self._take_edits(), operation)
+            return self._conversation.read(operation)
 
     def _links(self, request: Request) -> Iterator[Link]:
         while True:

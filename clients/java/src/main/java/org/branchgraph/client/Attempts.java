@@ -39,11 +39,10 @@ final class Attempts {
     return deadline;
   }
 
-  /**
-   * Whether to leave a silent node. When several seem silent, a slow line is the likelier cause.
-   */
-  boolean mayMove() {
-    return slowFailures < 2 || (search != null && !search.isExhausted());
+  /** For {@link Call#patience}. It grows when all nodes seem to be slow. */
+  int patience() {
+    boolean usual = slowFailures < 2 || (search != null && !search.isExhausted());
+    return usual ? 1 : 1 << Math.min(slowFailures, 5);
   }
 
   Node next(String hint) {

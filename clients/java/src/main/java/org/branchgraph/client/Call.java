@@ -5,14 +5,17 @@ import org.branchgraph.api.Request;
 
 /** One request of a session. Exactly one of its two callbacks is called. */
 abstract class Call {
+  /** The patience of a call that no other node could take over. */
+  static final int STAYS = Integer.MAX_VALUE;
+
   /** The session adds the id, the timeout and a commit's {@code sent}. */
   final Request.Builder request;
 
   /** When to give up, on {@link System#nanoTime}. */
   final long deadline;
 
-  /** Whether to give up as soon as the node falls silent, because another could take over. */
-  final boolean movable;
+  /** How many times the usual silence it waits before it leaves the node for another. */
+  final int patience;
 
   final long madeAt = System.nanoTime();
   final Caller caller = Caller.current();
@@ -23,10 +26,10 @@ abstract class Call {
   /** Whether the node may have received the request. */
   boolean sent;
 
-  Call(Request.Builder request, long deadline, boolean movable) {
+  Call(Request.Builder request, long deadline, int patience) {
     this.request = request;
     this.deadline = deadline;
-    this.movable = movable;
+    this.patience = patience;
     hurried = !request.hasRollback() && caller.isHurried(madeAt, request.hasBegin());
   }
 

@@ -56,9 +56,18 @@ record CatalogChange(Database database, long id, long firstVersion) {
 
   /** Its stamp, or 0 if it never will be made. */
   long resolve() {
-    Futures.requireMayBlock();
+    return Futures.await(this::resolveAsync);
+  }
+
+  private CompletableFuture<Long> resolveAsync() {
+    return database.evenIfClosed(
+        open ->
+            CompletableFuture.supplyAsync(() -> resolve(open), work -> new Thread(work).start()));
+  }
+
+  private long resolve(Database open) {
     try {
-      return ask(database.newAttempts());
+      return ask(open.newAttempts());
     } catch (ExpiredException e) {
       throw e;
     } catch (BranchgraphException e) {
@@ -96,6 +105,6 @@ record CatalogChange(Database database, long id, long firstVersion) {
     return new OutcomeUnknownException(
         "%s. To learn whether the change was made, call resolve() or run `branchgraph resolve %s`"
             .formatted(cause.getMessage(), name()),
-        () -> CompletableFuture.supplyAsync(this::resolve, work -> new Thread(work).start()));
+        this::resolveAsync);
   }
 }

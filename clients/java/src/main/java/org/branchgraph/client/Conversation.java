@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Conversation {
   private static final int PIECE_BYTES = 2 << 20;
+  private static final int SMALL_BYTES = 256 << 10;
   private static final int FEW_EDITS = 100;
 
   /** More tries would only add to the load of a cluster that refuses because it is overloaded. */
@@ -39,6 +40,7 @@ final class Conversation {
   private @Nullable BranchgraphException failure;
   private long id;
   private boolean observed;
+  private volatile long calledAt = System.nanoTime();
   private volatile long snapshot;
   private volatile long snapshotAgeMillis;
 
@@ -59,6 +61,11 @@ final class Conversation {
     return snapshotAgeMillis;
   }
 
+  /** When the last exchange began, on {@link System#nanoTime}. */
+  long calledAt() {
+    return calledAt;
+  }
+
   /** Reads of its branch, by way of a function that calls {@link #exchange}. */
   LinkedReads linkedReads(
       Function<Request.Builder, CompletableFuture<Answer>> ask, boolean content) {
@@ -73,6 +80,7 @@ final class Conversation {
     if (anchor == null && !edits.isEmpty()) {
       anchor = Anchors.of(edits.get(0));
     }
+    calledAt = System.nanoTime();
     var exchange = new Exchange(edits, operation);
     exchange.proceed();
     return exchange.result;
@@ -116,7 +124,7 @@ final class Conversation {
       super(
           Request.newBuilder().setTransaction(id).setRollback(Rollback.getDefaultInstance()),
           System.nanoTime(),
-          false);
+          STAYS);
     }
 
     @Override
@@ -169,7 +177,8 @@ final class Conversation {
         editsSent = 0;
       }
       int from = editsSent;
-      for (int bytes = 0; editsSent < edits.size() && bytes < PIECE_BYTES; editsSent++) {
+      int bytes = 0;
+      for (; editsSent < edits.size() && bytes < PIECE_BYTES; editsSent++) {
         bytes += edits.get(editsSent).getSerializedSize();
       }
       boolean last = editsSent == edits.size();
@@ -178,7 +187,7 @@ final class Conversation {
       for (int i = from; i < editsSent; i++) {
         request.addEdits(edits.get(i));
       }
-      boolean whole = first && last && edits.size() < 1000;
+      boolean whole = first && last && edits.size() < 1000 && bytes < SMALL_BYTES;
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
@@ -277,7 +286,9 @@ final class Conversation {
 
       Piece(Node node, Request.Builder request, long deadline, boolean last) {
         super(
-            request, deadline, attempts.mayMove() && (!observed || rerunnable || writes(request)));
+            request,
+            deadline,
+            !observed || rerunnable || writes(request) ? attempts.patience() : STAYS);
         this.node = node;
         this.last = last;
       }

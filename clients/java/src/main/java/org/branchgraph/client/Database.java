@@ -10,12 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
@@ -222,10 +224,10 @@ public final class Database implements AutoCloseable {
       try {
         node = attempts.next("");
         if (!method.isIdempotent()) {
-          node.awaitGreeting(attempts.deadline(), attempts.mayMove());
+          node.awaitGreeting(attempts.deadline(), attempts.patience());
           changeSent = true;
         }
-        return node.call(method, request, attempts.deadline(), attempts.mayMove());
+        return node.call(method, request, attempts.deadline(), attempts.patience());
       } catch (BranchgraphException e) {
         if (changeSent && (e instanceof NodeLostException || pools.get(0).isClosed())) {
           unanswered.set(true);
@@ -264,6 +266,29 @@ public final class Database implements AutoCloseable {
   public void close() {
     pools.forEach(Nodes::close);
     loops.forEach(Loop::close);
+  }
+
+  /**
+   * Asks for an outcome, if need be through a client of its own: {@code try} closes this one before
+   * its {@code catch} runs.
+   */
+  <T> CompletableFuture<T> evenIfClosed(Function<Database, CompletableFuture<T>> question) {
+    Nodes pool = pools.get(0);
+    if (!pool.isClosed()) {
+      return question.apply(this);
+    }
+    var standIn =
+        new Database(
+            new Config(
+                pool.addresses(),
+                config.token(),
+                config.ca(),
+                config.pinned(),
+                config.timeout(),
+                1));
+    return question
+        .apply(standIn)
+        .whenCompleteAsync((outcome, error) -> standIn.close(), Futures.RETRIES);
   }
 
   Attempts newAttempts() {

@@ -22,17 +22,18 @@ final class Edits {
   private long bytes;
 
   void add(Edit edit) {
-    long size = Math.max(0, edit.getSerializedSize() - FRAMING_BYTES);
-    if (count == EDITS_MAX || bytes + size > BYTES_MAX) {
+    int rows = Math.max(1, edit.getSetFrame().getIdsCount());
+    long size = Math.max(0, edit.getSerializedSize() - (long) rows * FRAMING_BYTES);
+    if (count + rows > EDITS_MAX || bytes + size > BYTES_MAX) {
       throw new InvalidArgumentException(
           "a transaction holds at most 100,000 edits and 64 MiB; split the work into several");
     }
-    count++;
+    count += rows;
     bytes += size;
     unsent.add(edit);
   }
 
-  /** How many were ever added. */
+  /** How many were ever added. Each row of a frame is one, as it is for the node. */
   int count() {
     return count;
   }

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /** The bridge between pipelined and blocking calls. */
 final class Futures {
   /** Not the common pool, which has one thread on two cores, and which the program may fill. */
-  private static final Executor RETRIES = new ForkJoinPool();
+  static final Executor RETRIES = new ForkJoinPool();
 
   private Futures() {}
 

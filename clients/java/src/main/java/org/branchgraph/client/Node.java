@@ -57,6 +57,7 @@ final class Node {
   private volatile long shunnedUntil = System.nanoTime();
   private volatile long committedAt = System.nanoTime() - SHUN_TIME;
   private @Nullable ManagedChannel channel;
+  private @Nullable Node secondLine;
 
   Node(Nodes nodes, String address, int lane, Config config, Supplier<Loop> loops) {
     this.lane = lane;
@@ -102,6 +103,30 @@ final class Node {
     Session opened = new Session(this, loop.get());
     session = opened;
     return opened;
+  }
+
+  /**
+   * A session on a connection of its own, which carries nothing but pings. Null if it has failed.
+   */
+  synchronized @Nullable Session secondLine() {
+    if (nodes.isClosed()) {
+      return null;
+    } else if (secondLine == null) {
+      secondLine = new Node(nodes, address, lane, config, loop);
+    }
+    Session line = secondLine.session;
+    if (line == null || (line.isClosed() && System.nanoTime() - secondLine.openedAt > SHUN_TIME)) {
+      line = secondLine.open();
+    }
+    return line.isClosed() ? null : line;
+  }
+
+  void sessionEnded() {
+    nodes.keepInTouch();
+  }
+
+  long timeoutNanos() {
+    return config.timeout().toNanos();
   }
 
   /**
@@ -185,13 +210,13 @@ final class Node {
   }
 
   /** Throws unless the node answers. gRPC does not say whether a call that failed was ever sent. */
-  void awaitGreeting(long deadline, boolean movable) {
+  void awaitGreeting(long deadline, int patience) {
     Session watch = session();
-    await(watch.greeting(), watch, deadline, movable);
+    await(watch.greeting(), watch, deadline, patience);
   }
 
   /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
-  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline, boolean movable) {
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline, int patience) {
     Session watch = session();
     var authorized =
         ClientInterceptors.intercept(
@@ -199,16 +224,16 @@ final class Node {
     var options = CallOptions.DEFAULT.withDeadlineAfter(deadline - System.nanoTime(), NANOSECONDS);
     Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
     try {
-      return await(reply, watch, deadline, movable);
+      return await(reply, watch, deadline, patience);
     } finally {
       reply.cancel(false);
     }
   }
 
-  private <R> R await(Future<R> reply, Session watch, long deadline, boolean movable) {
+  private <R> R await(Future<R> reply, Session watch, long deadline, int patience) {
     watchers.incrementAndGet();
     try {
-      return awaitWatching(reply, watch, deadline, movable);
+      return awaitWatching(reply, watch, deadline, patience);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof BranchgraphException ended
           ? ended
@@ -222,7 +247,7 @@ final class Node {
     }
   }
 
-  private <R> R awaitWatching(Future<R> reply, Session watch, long deadline, boolean movable)
+  private <R> R awaitWatching(Future<R> reply, Session watch, long deadline, int patience)
       throws ExecutionException, InterruptedException {
     long began = System.nanoTime();
     while (true) {
@@ -232,11 +257,11 @@ final class Node {
         if (deadline - System.nanoTime() <= 0) {
           throw watch.timedOut();
         }
-        if (movable && watch.isSilent() && hasAlternative()) {
+        if (watch.outlasts(patience) && hasAlternative()) {
           throw new NodeLostException(address, "it fell silent");
         }
-        boolean slow = System.nanoTime() - began > Attempts.SLOW;
-        if (movable && slow && watch.isCutOff() && hasAlternative()) {
+        boolean slow = (System.nanoTime() - began) / patience > Attempts.SLOW;
+        if (slow && watch.isCutOff() && hasAlternative()) {
           throw new NodeLostException(address, "it is cut off from the other nodes");
         }
       }
@@ -264,6 +289,9 @@ final class Node {
   synchronized void close() {
     if (session != null) {
       session.close(Nodes.closedError());
+    }
+    if (secondLine != null) {
+      secondLine.close();
     }
     if (channel != null) {
       channel.shutdownNow();

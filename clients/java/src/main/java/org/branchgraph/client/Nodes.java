@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ final class Nodes {
 
   private static final int OTHER_CANDIDATES = 8;
   private static final int STAND_INS = 5;
+  private static final long RECONNECTION_GAP_MICROS = 1_000_000;
 
   private record OnLane(String address, int lane) {}
 
@@ -32,6 +34,7 @@ final class Nodes {
   /** The node that the last transaction with a better place went to. */
   private volatile @Nullable Node inUse;
 
+  private final AtomicBoolean reconnecting = new AtomicBoolean();
   private volatile boolean closed;
 
   Nodes(Config config, Supplier<Loop> loops) {
@@ -150,6 +153,26 @@ final class Nodes {
             all.stream().limit(OTHER_CANDIDATES))
         .distinct()
         .toList();
+  }
+
+  /** Only an open session tells of new nodes, so an idle client must not be left without. */
+  void keepInTouch() {
+    if (config.pinned() || closed || !reconnecting.compareAndSet(false, true)) {
+      return;
+    }
+    Futures.after(RECONNECTION_GAP_MICROS)
+        .thenRun(
+            () -> {
+              reconnecting.set(false);
+              if (!closed && all.stream().noneMatch(Node::isResponsive)) {
+                keepInTouch();
+                all.get(ThreadLocalRandom.current().nextInt(all.size())).session();
+              }
+            });
+  }
+
+  List<String> addresses() {
+    return all.stream().map(Node::address).toList();
   }
 
   boolean hasAlternativeTo(Node failing) {

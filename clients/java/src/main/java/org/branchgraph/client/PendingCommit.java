@@ -23,9 +23,11 @@ final class PendingCommit {
 
   /** Asks again, for the user, who is also told if the branch is gone. */
   CompletableFuture<Long> resolve() {
-    return resolve(
-        database.newAttempts(),
-        error -> error instanceof NotFoundException ? error : unknown(error));
+    return database.evenIfClosed(
+        open ->
+            resolve(
+                open.newAttempts(),
+                error -> error instanceof NotFoundException ? error : unknown(error)));
   }
 
   /** Gives the stamp, or 0 if it never will commit, or fails with an unknown outcome. */
@@ -61,7 +63,7 @@ final class PendingCommit {
     long deadline = attempts.attemptDeadline();
     node.session()
         .send(
-            new Call(request, deadline, true) {
+            new Call(request, deadline, 1) {
               @Override
               void answered(Answer answer) {
                 if (answer.committed != null) {

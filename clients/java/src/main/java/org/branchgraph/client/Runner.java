@@ -1,6 +1,7 @@
 package org.branchgraph.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,6 @@ final class Runner {
 
   private final IntFunction<Transaction> begin;
   private final long timeoutNanos;
-  private long startedAt;
   private int retries;
   private int lostNodes;
 
@@ -26,12 +26,13 @@ final class Runner {
 
   <T extends @Nullable Object> T run(Function<Transaction, T> work) {
     while (true) {
-      try (Transaction transaction = next()) {
+      Transaction transaction = begin.apply(retries);
+      try (transaction) {
         T result = work.apply(transaction);
         Futures.await(transaction::finish);
         return result;
-      } catch (BranchgraphException e) {
-        if (!mayRetry(e)) {
+      } catch (BranchgraphException | CompletionException e) {
+        if (!mayRetry(transaction, Futures.unwrap(e))) {
           throw e;
         }
       }
@@ -41,7 +42,7 @@ final class Runner {
 
   <T extends @Nullable Object> void runAsync(
       Function<Transaction, CompletableFuture<T>> work, CompletableFuture<T> result) {
-    Transaction transaction = next();
+    Transaction transaction = begin.apply(retries);
     CompletableFuture.completedFuture(transaction)
         .thenCompose(work)
         .thenCompose(value -> transaction.finish().thenRun(() -> result.complete(value)))
@@ -51,7 +52,7 @@ final class Runner {
                 return;
               }
               transaction.rollback();
-              if (mayRetry(Futures.unwrap(error))) {
+              if (mayRetry(transaction, Futures.unwrap(error))) {
                 pause().thenRun(() -> runAsync(work, result));
               } else {
                 result.completeExceptionally(Futures.unwrap(error));
@@ -59,15 +60,11 @@ final class Runner {
             });
   }
 
-  private Transaction next() {
-    startedAt = System.nanoTime();
-    return begin.apply(retries);
-  }
-
   /** A node that died mid-way is worth another run; a cluster that used up the timeout is not. */
-  private boolean mayRetry(Throwable error) {
+  private boolean mayRetry(Transaction transaction, Throwable error) {
     if (error instanceof NodeLostException) {
-      return System.nanoTime() - startedAt < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;
+      long waited = System.nanoTime() - transaction.calledAt();
+      return waited < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;
     }
     return error instanceof ConflictException && ++retries <= RETRIES_MAX;
   }

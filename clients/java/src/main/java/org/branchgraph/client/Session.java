@@ -48,6 +48,7 @@ final class Session extends ClientCall.Listener<Answers> {
 
   // Silence is counted in ticks, so that a pause of this process is not held against the node.
   private static final int LATE_TICKS = 3;
+  private static final int SECOND_LINE_TICKS = 5;
   private static final int SILENT_TICKS = 16;
   private static final int CALM_TICKS = 100;
   private static final int DEAD_TICKS = 600;
@@ -68,6 +69,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private volatile boolean cutOff;
   private volatile boolean queued;
   private volatile int unansweredTicks;
+  private volatile int frozenTicks;
   private volatile int calmTicks = CALM_TICKS;
   private @Nullable Future<?> ticker;
   private boolean pinged = true; // The greeting is awaited like the answer to a ping.
@@ -128,6 +130,11 @@ final class Session extends ClientCall.Listener<Answers> {
 
   boolean isSilent() {
     return unansweredTicks >= SILENT_TICKS;
+  }
+
+  /** Whether the node's silence has gone on for longer than a {@link Call#patience}. */
+  boolean outlasts(int patience) {
+    return frozenTicks / SILENT_TICKS >= patience;
   }
 
   boolean isBusy() {
@@ -243,6 +250,7 @@ final class Session extends ClientCall.Listener<Answers> {
     heardAt = System.nanoTime();
     pinged = false;
     unansweredTicks = 0;
+    frozenTicks = 0;
     clusterNow = Math.max(clusterNow, answers.now);
     draining |= answers.draining;
     cutOff = answers.cutOff;
@@ -282,19 +290,42 @@ final class Session extends ClientCall.Listener<Answers> {
     calmTicks = Math.min(calmTicks + 1, CALM_TICKS);
     if (pinged) {
       unansweredTicks++;
-    } else if (isPingDue(now)) {
-      pinged = true;
-      write(Requests.getDefaultInstance());
+    } else if (isPingDue(now, isAwaited())) {
+      ping();
     }
-    if (unansweredTicks >= DEAD_TICKS) {
-      shut(new NodeLostException(node.address(), "it has been silent for 30 s"));
+    frozenTicks = ticksWithoutSignOfLife(now);
+    // One message may take as long as a call.
+    if (frozenTicks >= DEAD_TICKS
+        || unansweredTicks >= Math.max(DEAD_TICKS, node.timeoutNanos() / TICK)) {
+      shut(new NodeLostException(node.address(), "it has been silent for 30 s or more"));
       node.reconnect();
     } else if (calls.get() > 0) {
-      boolean move = isSilent() && node.hasAlternative();
+      boolean move = outlasts(1) && node.hasAlternative();
       abandon(
-          call -> call.deadline - now < TICK || (move && call.movable),
+          call -> call.deadline - now < TICK || (move && outlasts(call.patience)),
           () -> move ? new NodeLostException(node.address(), "it fell silent") : timedOut());
     }
+  }
+
+  /** On a slow line a ping queues behind large messages, so a second connection is asked too. */
+  private int ticksWithoutSignOfLife(long now) {
+    boolean doubtful = greeted && unansweredTicks >= SECOND_LINE_TICKS && isAwaited();
+    Session second = doubtful && node.hasAlternative() ? node.secondLine() : null;
+    if (second == null) {
+      return unansweredTicks;
+    } else if (!second.pinged && second.isPingDue(now, true)) {
+      second.ping(); // It is on this loop too.
+    }
+    return Math.min(unansweredTicks, second.unansweredTicks + SECOND_LINE_TICKS);
+  }
+
+  private void ping() {
+    pinged = true;
+    write(Requests.getDefaultInstance());
+  }
+
+  private boolean isAwaited() {
+    return calls.get() > 0 || node.isWatched();
   }
 
   /** A node that answers its pings is up, so the error must not send the user looking for it. */
@@ -304,8 +335,7 @@ final class Session extends ClientCall.Listener<Answers> {
         : new NodeLostException(node.address(), "the time ran out");
   }
 
-  private boolean isPingDue(long now) {
-    boolean waiting = calls.get() > 0 || node.isWatched();
+  private boolean isPingDue(long now, boolean waiting) {
     return now - heardAt > (waiting ? PING_WHEN_WAITING : PING_WHEN_IDLE)
         || now - wroteAt > PING_WHEN_IDLE;
   }
@@ -339,6 +369,9 @@ final class Session extends ClientCall.Listener<Answers> {
     loop.count(-lost.size());
     lost.forEach(call -> call.failed(cause));
     failUnsent();
+    if (greeted) {
+      node.sessionEnded();
+    }
   }
 
   private void failUnsent() {

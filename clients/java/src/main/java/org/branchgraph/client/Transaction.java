@@ -293,6 +293,10 @@ public final class Transaction implements AutoCloseable {
     rollback();
   }
 
+  long calledAt() {
+    return conversation.calledAt();
+  }
+
   /** Commits unless the user's function has already rolled back. */
   synchronized CompletableFuture<Long> finish() {
     return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
@@ -36,6 +37,7 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   final List<Request> received = new CopyOnWriteArrayList<>();
   volatile Function<Request, Reply.Builder> script = request -> committed(1);
   final List<String> lanesAskedFor = new CopyOnWriteArrayList<>();
+  final Semaphore sessionsOpened = new Semaphore(0);
   volatile boolean draining;
   volatile List<String> peers = List.of();
   volatile List<String> partners = List.of();
@@ -83,6 +85,7 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
 
   @Override
   public StreamObserver<Requests> session(StreamObserver<Replies> client) {
+    sessionsOpened.release();
     answer(Requests.getDefaultInstance(), client);
     return new StreamObserver<>() {
       @Override

@@ -1,0 +1,183 @@
+package org.branchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.branchgraph.client.ScriptedNode.CRASH;
+import static org.branchgraph.client.ScriptedNode.committed;
+import static org.branchgraph.client.ScriptedNode.problem;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entities;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Frame;
+import org.branchgraph.api.LinkPage;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a caller learns when answers are lost or late. */
+@Timeout(120)
+class OutcomesTest {
+  private final ScriptedNode first = new ScriptedNode();
+  private final ScriptedNode second = new ScriptedNode();
+  private Database db;
+
+  OutcomesTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    db.close();
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void aCommitIsResolvedAfterItsDatabaseWasClosed() {
+    first.script =
+        request -> problem(request.hasCommit() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.EXPIRED);
+    Branch main = connect(Duration.ofMinutes(1), first.address());
+    var unknown =
+        catchThrowableOfType(
+            OutcomeUnknownException.class, () -> main.run(Isolation.WEAK, OutcomesTest::write));
+    db.close();
+    first.script = request -> committed(3);
+
+    assertThat(unknown.resolve()).hasValue(3);
+  }
+
+  @Test
+  void aListingSeesEveryRowOfAFrame() {
+    first.script = request -> Reply.newBuilder().setLinks(LinkPage.getDefaultInstance());
+    Transaction tx = connect(Duration.ofMinutes(1), first.address()).transaction(Isolation.WEAK);
+    Frame.Builder frame = Frame.newBuilder().addAllIds(List.of("a", "b", "c"));
+    tx.edit(Edit.newBuilder().setSetFrame(frame).build());
+    tx.link("a", "feeds", "b");
+
+    assertThat(tx.linksFrom("a").iterator().hasNext()).isFalse();
+    assertThat(first.received).extracting(Request::getEditsSeen).containsExactly(4);
+  }
+
+  @Test
+  void runRetriesAConflictThatJoinHasWrapped() {
+    first.script =
+        request ->
+            request.hasBegin() && request.getBegin().getRetries() == 0
+                ? problem(ErrorCode.CONFLICT)
+                : readOrCommit(request);
+    var runs = new AtomicInteger();
+
+    connect(Duration.ofMinutes(1), first.address())
+        .run(
+            Isolation.STRONG,
+            tx -> {
+              runs.incrementAndGet();
+              return tx.getAsync("a", false).join();
+            });
+
+    assertThat(runs).hasValue(2);
+  }
+
+  @Test
+  void aLongComputationDoesNotKeepRunFromLeavingALostNode() {
+    Duration timeout = Duration.ofSeconds(20);
+    first.script =
+        request -> request.hasBegin() || request.hasCommit() ? readOrCommit(request) : CRASH;
+    var runs = new AtomicInteger();
+
+    connect(timeout, first.address())
+        .run(
+            Isolation.STRONG,
+            tx -> {
+              tx.get("a");
+              if (runs.incrementAndGet() == 1) {
+                Uninterruptibles.sleepUninterruptibly(timeout.dividedBy(2).plusMillis(1));
+                tx.get("b");
+              }
+              return true;
+            });
+
+    assertThat(runs).hasValue(2);
+  }
+
+  @Test
+  void aNodeWhoseAnswersQueueBehindALargeRequestIsNotLeft() {
+    first.script =
+        request -> {
+          if (request.hasCommit()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+          }
+          return request.hasResolve() ? committed(0) : readOrCommit(request);
+        };
+    second.script = first.script;
+    Transaction tx =
+        connect(Duration.ofMinutes(1), first.address(), second.address())
+            .transaction(Isolation.STRONG);
+    tx.get("a");
+    write(tx);
+
+    assertThat(tx.commit()).isEqualTo(5);
+  }
+
+  @Test
+  void slowFailuresElsewhereDoNotTieACallToAFrozenNode() throws IOException {
+    try (var frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + frozen.getLocalPort();
+      connect(Duration.ofHours(1), first.address(), second.address(), address);
+      Attempts attempts = db.newAttempts();
+      for (ScriptedNode slow : List.of(first, second)) {
+        Node node = attempts.next(slow.address());
+        node.awaitGreeting(attempts.deadline(), Call.STAYS);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Attempts.SLOW + 1));
+        attempts.failed(node);
+      }
+      Node last = attempts.next(address);
+
+      assertThatThrownBy(() -> last.awaitGreeting(attempts.deadline(), attempts.patience()))
+          .hasMessageContaining("fell silent");
+    }
+  }
+
+  @Test
+  void anIdleClientWhoseSessionHasEndedConnectsAgain() throws InterruptedException {
+    Branch main = connect(Duration.ofMinutes(1), first.address());
+    main.run(Isolation.WEAK, OutcomesTest::write);
+    assertThat(first.sessionsOpened.drainPermits()).isOne();
+    first.script = request -> request.hasBegin() ? readOrCommit(request) : CRASH;
+    Transaction tx = main.transaction(Isolation.WEAK);
+    tx.get("a");
+    assertThatThrownBy(() -> tx.get("b")).isInstanceOf(UnavailableException.class);
+
+    assertThat(first.sessionsOpened.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+  }
+
+  private Branch connect(Duration timeout, String... nodes) {
+    db = Database.connect(Config.of(List.of(nodes), "t").withTimeout(timeout));
+    return db.branch(BranchInfo.newBuilder().setId(1).setBestNode(nodes[0]).build());
+  }
+
+  private static boolean write(Transaction tx) {
+    tx.set("a", Map.of("n", 1));
+    return true;
+  }
+
+  private static Reply.Builder readOrCommit(Request request) {
+    var nothing = Entities.newBuilder();
+    nothing.addFoundBuilder();
+    return request.hasCommit()
+        ? committed(5)
+        : Reply.newBuilder().setSnapshot(1).setEntities(nothing);
+  }
+}

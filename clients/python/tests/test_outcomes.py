@@ -1,0 +1,196 @@
+"""What the client does when answers are lost or late, as seen by stub nodes."""
+
+import json
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import grpc
+import pandas as pd
+import pytest
+from cluster import eventually
+
+from branchgraph import Branch, OutcomeUnknown, Transaction, _branch, _conversation, connect
+from branchgraph._errors import NodeLost
+from branchgraph._nodes import Attempts
+from branchgraph._session import Session
+from branchgraph.v1 import branches_pb2, graph_pb2
+from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Request, Requests
+
+
+def committed(stamp: int) -> Reply:
+    return Reply(committed=Committed(stamp=stamp))
+
+
+def problem(code: "graph_pb2.ErrorCode") -> Reply:
+    return Reply(problem=graph_pb2.Problem(code=code, message="scripted"))
+
+
+class Scripted:
+    """A node whose sessions each answer one batch after another, as the script says."""
+
+    def __init__(self) -> None:
+        self.script: Callable[[Request], Reply] = lambda request: committed(1)
+        self.received: list[Request] = []
+        self.others: list[str] = []
+        self.ends_sessions = False
+        self.server = grpc.server(ThreadPoolExecutor(16))
+        session = grpc.stream_stream_rpc_method_handler(
+            self._session, Requests.FromString, Replies.SerializeToString
+        )
+        self.server.add_generic_rpc_handlers(
+            [
+                grpc.method_handlers_generic_handler(
+                    "branchgraph.v1.Transactions", {"Session": session}
+                )
+            ]
+        )
+        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+        self.server.start()
+
+    def _session(self, batches: Iterator[Requests], context: object) -> Iterator[Replies]:
+        yield Replies(nodes=self.others)
+        for batch in batches:
+            if self.ends_sessions:
+                self.ends_sessions = False
+                return
+            replies = Replies()
+            for request in batch.requests:
+                self.received.append(request)
+                if not request.HasField("rollback"):
+                    replies.replies.append(self.script(request))
+                    replies.replies[-1].id = request.id
+            yield replies
+
+
+@pytest.fixture
+def nodes() -> Iterator[list[Scripted]]:
+    started = [Scripted(), Scripted()]
+    yield started
+    for node in started:
+        node.server.stop(0)
+
+
+def main_of(*nodes: Scripted, timeout: float = 60) -> Branch:
+    db = connect(nodes=[node.address for node in nodes], token="t", timeout=timeout)
+    return db._branch(branches_pb2.BranchInfo(id=1, name="main", best_node=nodes[0].address))
+
+
+def add(transaction: Transaction) -> None:
+    transaction.add("a", {"flow": 1})
+
+
+def loses_commits(request: Request) -> Reply:
+    """Resolving fails at once with an error that is not worth another try."""
+    return problem(graph_pb2.OUTCOME_UNKNOWN if request.HasField("commit") else graph_pb2.EXPIRED)
+
+
+@pytest.mark.parametrize(("fates", "resolved"), [((7, 9, 8), 9), ((7, 0, 8), None)])
+def test_resolving_a_frame_covers_all_its_pieces(
+    nodes: list[Scripted], fates: tuple[int, ...], resolved: int | None
+) -> None:
+    node = nodes[0]
+    node.script = loses_commits
+    frame = pd.DataFrame({"level": 1}, index=[str(row) for row in range(10_000)])
+    with pytest.raises(OutcomeUnknown) as unknown:
+        main_of(node).write_frame(frame)
+    sent = [each.commit.id.sequence for each in node.received if each.HasField("commit")]
+    stamps = dict(zip(sent, fates, strict=True))
+    with pytest.raises(OutcomeUnknown) as still:
+        unknown.value.resolve()
+
+    node.received.clear()
+    node.script = lambda request: committed(stamps[request.resolve.id.sequence])
+
+    assert still.value.resolve() == resolved
+    assert {each.resolve.id.sequence for each in node.received} == set(sent)
+
+
+def test_a_refused_piece_does_not_hide_an_unknown_one(nodes: list[Scripted]) -> None:
+    def refuses_first(request: Request) -> Reply:
+        first = request.edits and request.edits[0].set_frame.ids[0] == "0"
+        return problem(graph_pb2.NOT_FOUND) if first else loses_commits(request)
+
+    nodes[0].script = refuses_first
+    frame = pd.DataFrame({"level": 1}, index=[str(row) for row in range(5000)])
+    with pytest.raises(OutcomeUnknown) as unknown:
+        main_of(nodes[0]).write_frame(frame)
+    nodes[0].script = lambda request: committed(5)
+    assert unknown.value.resolve() is None
+
+
+def test_a_commit_is_resolved_after_its_database_was_closed(nodes: list[Scripted]) -> None:
+    nodes[0].script = loses_commits
+    main = main_of(nodes[0])
+    with pytest.raises(OutcomeUnknown) as unknown:
+        main.run(add)
+    main._nodes.close()
+    nodes[0].script = lambda request: committed(5)
+    assert unknown.value.resolve() == 5
+
+
+def test_a_long_computation_does_not_keep_run_from_leaving_a_lost_node(
+    nodes: list[Scripted], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    computed = [0.0]
+    for module in (_branch, _conversation):
+        monkeypatch.setattr(module, "monotonic", lambda: time.monotonic() + computed[0])
+    nodes[0].script = nodes[1].script = lambda request: Reply(snapshot=1)
+
+    def step(transaction: Transaction) -> None:
+        assert transaction.snapshot == 1
+        if not computed[0]:
+            computed[0] = 3600
+            for node in nodes:
+                node.ends_sessions = bool(node.received)
+            transaction.traverse("a")
+
+    main_of(*nodes).run(step, "weak")
+
+
+def test_a_node_whose_answers_queue_behind_a_large_request_is_not_left(
+    nodes: list[Scripted],
+) -> None:
+    main = main_of(*nodes)
+
+    def slow_line(request: Request) -> Reply:
+        if request.HasField("commit"):
+            threading.Event().wait(3)
+        return Reply(snapshot=1, committed=Committed(stamp=5 * request.HasField("commit")))
+
+    nodes[0].script = nodes[1].script = slow_line
+    with main.transaction() as tx:
+        assert tx.snapshot == 1
+        add(tx)
+    assert tx.stamp == 5
+
+
+def test_slow_failures_elsewhere_do_not_tie_a_call_to_a_frozen_node(nodes: list[Scripted]) -> None:
+    attempts = Attempts(main_of(*nodes, timeout=10_000)._nodes)
+    for _ in range(2):
+        node = attempts.next("")
+        attempts._started_at -= 1
+        attempts.failed(node)
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        session = Session(f"127.0.0.1:{frozen.getsockname()[1]}", 0, attempts.nodes)
+        with pytest.raises(NodeLost, match="fell silent"):
+            session.await_greeting(attempts.deadline, attempts.patience())
+
+
+def test_an_idle_client_whose_session_has_ended_still_learns_of_new_nodes(
+    nodes: list[Scripted], tmp_path: Path
+) -> None:
+    old, new = nodes
+    config = tmp_path / "client.json"
+    config.write_text(json.dumps({"nodes": [old.address], "token": "t"}))
+    db = connect(config)
+    db._branch(branches_pb2.BranchInfo(id=1, name="main")).run(add)
+    old.others, old.ends_sessions = [new.address], True
+
+    def knows_both() -> None:
+        assert len(db._nodes) == 2
+
+    eventually(knows_both, AssertionError)

@@ -1,0 +1,15 @@
+# A slow line was taken for a lost node
+
+**Found by** a model, testing independently.
+
+**How it showed.** At 20 Mbit/s, a transaction that read and then wrote 4 MiB was always refused with "it fell silent".
+
+**Cause.** Pings share the stream with the data, so their answers queue behind a large message. A first request also got only a quarter of the timeout, whatever its size.
+
+**Fix.** After 0.25 s of silence the client opens a second connection, which carries only pings, and leaves the node only if that is silent too. A first request of over 256 KiB gets the whole timeout.
+
+**Cost.** One more connection to each node that has been late. If one connection dies silently while the node answers new ones, the calls on it wait for their deadline, though new ones go elsewhere at once.
+
+**Tried, or weighed and dropped.** An allowance by the size of the request knows nothing of replies, and would make every import wait many seconds at a node that is really frozen. A ping on another stream of the same connection queues in the same socket.
+
+**Test.** `OutcomesTest.aNodeWhoseAnswersQueueBehindALargeRequestIsNotLeft` and its namesake in `test_outcomes.py`.
