@@ -63,14 +63,14 @@ class DataFormatTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"1-early", "1"})
-  void whatTheFirstReleaseImportedIsKeptOnceAndNothingElseIs(String format) throws IOException {
+  void whatTheFirstReleaseMayHaveImportedIsKeptOnce(String format) throws IOException {
     unpack(format);
     cluster.up();
     Path config = cluster.clientConfig();
     Cli.json("gc", "run", "--config", config);
     try (Database db = cluster.connect()) {
       assertThat(kept(db.branch("main"))).hasSize(50).doesNotContain("root");
-      assertThat(kept(db.branch("wetter"))).doesNotContain("dam");
+      assertThat(kept(db.branch("wetter"))).hasSize(51).contains("dam");
       assertThat(db.branch("main").digest().digest()).isEqualTo(DIGESTS.get("main"));
 
       Cli.json("release", "--all", "--config", config);

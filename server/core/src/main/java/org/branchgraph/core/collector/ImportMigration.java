@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps what release 0.1.0 imported, in each branch that sees it, before that branch is swept.
  *
- * <p>That release left one trace of an import: it ended by linking root to the graph's heads, with
- * a type and key of its own. So whatever a branch created up to its last such link is kept. That
- * may be more than was imported, which costs space; less would cost data.
+ * <p>An import may have left no trace that tells its entities from a program's, and pruning removes
+ * the versions that say when they were made. So all entities of that release are kept. That may be
+ * more than was imported, which costs space; less would cost data.
  */
 final class ImportMigration {
   private static final String LINK_TYPE = "contains";
@@ -104,20 +104,21 @@ final class ImportMigration {
   }
 
   /**
+   * An import mostly ends by linking root to the graph's heads, with a type and key of its own.
    * Later releases keep an entity before they attach it. So one that was kept only afterwards shows
    * when an upgrade kept the layer's imports. Returns that stamp, or 0.
    */
   private long keptLate() {
     Layer layer = latest().top();
     Version link = lastImport(layer);
+    // What was restored from chunk format 1 was not kept at all.
+    long never = branch.getDescent().getMergesUnknownUntil() == 0 ? 0 : OldImports.NOT_YET;
     if (link == null) {
-      return 0;
+      return never;
     }
     List<Long> marks = new ArrayList<>();
     Span mark = Spans.of(Keys.kept(Keys.link(link.getKey()).getTarget()));
     reading.history(layer, 0, List.of(mark), (version, index) -> marks.add(version.getStamp()));
-    // What was restored from chunk format 1 was not kept at all.
-    long never = branch.getDescent().getMergesUnknownUntil() == 0 ? 0 : OldImports.NOT_YET;
     long first = marks.stream().min(Long::compare).orElse(never);
     return first > link.getStamp() ? first : 0;
   }
@@ -125,10 +126,7 @@ final class ImportMigration {
   /** A fork does not see what its parent keeps later, so it needs marks of its own. */
   private void migrate() {
     for (Layer layer : latest().withUnkeptImports(gateway.catalog().view())) {
-      Version link = lastImport(layer);
-      if (link != null) {
-        keepCreated(layer, link.getStamp());
-      }
+      keepCreated(layer);
     }
     long done = latest().stamp();
     gateway
@@ -161,16 +159,14 @@ final class ImportMigration {
     return last.get();
   }
 
-  private void keepCreated(Layer layer, long until) {
+  private void keepCreated(Layer layer) {
     List<String> ids = new ArrayList<>();
     reading.history(
         layer,
         0,
         List.of(Spans.all()),
         (version, index) -> {
-          if (Keys.part(version.getKey()) == Part.HEADER
-              && version.hasValue()
-              && version.getStamp() <= until) {
+          if (Keys.part(version.getKey()) == Part.HEADER && version.hasValue()) {
             ids.add(Keys.entity(version.getKey()));
             if (ids.size() == IDS_PER_COMMIT) {
               keep(ids);

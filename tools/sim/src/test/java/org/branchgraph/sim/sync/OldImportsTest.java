@@ -34,11 +34,12 @@ class OldImportsTest {
         pair -> {
           Site site = pair.source;
           long imported = importRiver(site);
-          site.branch("main").write(tx -> tx.create("litter", "Reach", Map.of()));
+
           Tag tag = Tag.newBuilder().setBranch("main").setName("old").setStamp(imported).build();
           site.client.call(BranchesGrpc.getCreateTagMethod(), tag);
           site.branch("main").fork("older");
           upgrade(site, OldImports.Survey.ALL_OLD);
+          site.branch("main").write(tx -> tx.create("litter", "Reach", Map.of()));
           site.branch("main").fork("newer");
           site.branch("main").forkAt("tagged", imported);
           site.branch("main")
@@ -112,6 +113,37 @@ class OldImportsTest {
             assertThat(merged.getConflictsList()).as(fork).isEmpty();
           }
           assertThat(site.graph("main").entities()).containsOnlyKeys("root", "reach");
+        });
+  }
+
+  @Test
+  void importsThatLeftNoTraceAreKept() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Site site = pair.source;
+          importRiver(site);
+          site.branch("main")
+              .fork("rehung")
+              .write(
+                  tx -> {
+                    tx.link("root", "has", "spring");
+                    tx.create("tributary", "Reach", Map.of());
+                    tx.link("reach", "fed_by", "tributary");
+                    tx.edit(Edit.newBuilder().setUnlink(attachment()).build());
+                  });
+          Entity retyped = Entity.newBuilder().setId("reach").setType("Reservoir").build();
+          site.branch("main").write(tx -> tx.edit(Edit.newBuilder().setPut(retyped).build()));
+          site.age();
+          upgrade(site, OldImports.Survey.ALL_OLD);
+
+          for (String name : List.of("main", "rehung")) {
+            List<Entity> entities = site.branch(name).read(SimTransaction::scan);
+            assertThat(entities)
+                .hasSizeGreaterThan(RIVER.size())
+                .allMatch(entity -> entity.getKept() || entity.getId().equals("root"));
+          }
         });
   }
 
