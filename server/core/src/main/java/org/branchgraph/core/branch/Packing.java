@@ -77,7 +77,7 @@ final class Packing {
     List<Offer> offers = new ArrayList<>();
     int offered = 0;
     // Conflicts are no reason to give a copyset a second leader.
-    int widest = Math.max(RETRY_LANES_MIN, countCopysets());
+    int widest = Math.max(RETRY_LANES_MIN, countCopysets(parent));
     for (List<Layers.Room> lane : lanes(parent, count)) {
       Offer offer = offer(lane);
       offers.add(offer);
@@ -98,8 +98,8 @@ final class Packing {
     return List.copyOf(ids);
   }
 
-  private int countCopysets() {
-    int replicas = view.shardAt(Keys.firstPosition(Charter.MAIN_ID)).getMembersCount();
+  private int countCopysets(int parent) {
+    int replicas = view.shardAt(Keys.firstPosition(parent)).getMembersCount();
     return view.rows(Table.NODES, "").size() / replicas;
   }
 
