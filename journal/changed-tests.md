@@ -200,3 +200,12 @@ The other changed files only gain tests.
 
 `DeletedNamesTest.aNodeThatNobodyAnswersRefusesNamesUnlessItIsCutOff` demanded that a cut-off node list the branches of its old copy, which is the
 [bug](bug-old-lists-and-tags.md). It now demands `Unavailable`. Its demand that such a node still finds a branch by name stays.
+
+## Mirrors that are ahead, and old imports
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `RestoreTest.restoredClusterGoesOnSyncing…`, `BackupChainTest.partnerWorksOnAMirror…` | The restored cluster syncs with `--take-over` | They demanded [the bug](bug-restored-cluster-takes-newer-mirror.md). `TwoHistoriesTest` demands the refusal. |
+| `OldImportsTest.riverStaysInForks…` | Its litter is made after the upgrade, and must still be collected | Before the upgrade it [cannot be told from an import](bug-old-imports-without-trace.md). |
+| `DataFormatTest.whatTheFirstRelease…` | `dam` must be kept, where it had to be unkept | The same. |
+| `ChunkSetsTest.runThatReplacesAnAbandonedOne…` | None, but an incomplete set no longer writes to the mirror | `SetOrderTest.syncThatWaitsBehind…` now has an abandoned sync erased from two shards. |

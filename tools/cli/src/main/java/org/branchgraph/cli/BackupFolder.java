@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -59,9 +60,12 @@ record BackupFolder(Path path) {
 
   /** With gzip, whose checksum shows damage. */
   void write(Manifest manifest) {
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     try (var out =
         new GZIPOutputStream(
-            Files.newOutputStream(path.resolve(MANIFEST), CREATE_NEW, WRITE, SYNC))) {
+            Files.newOutputStream(
+                Files.createFile(path.resolve(MANIFEST), ownerOnly), WRITE, SYNC))) {
       manifest.writeTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -8,6 +8,7 @@ import org.branchgraph.api.RestoreResult;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.pump.Restore;
 import picocli.CommandLine.Command;
@@ -67,6 +68,8 @@ final class RestoreCommand extends BulkCommand {
         throw new Failure(
             "'main' holds data; restore into a new cluster, or use `sync --apply` for mirrors");
       }
+    } catch (NotFoundException frozen) {
+      // An interrupted restore has closed it to commits, and left the check to the cluster.
     }
   }
 }

@@ -59,10 +59,15 @@ final class SyncCommand extends BulkCommand {
       description = "The most records in a chunk. Default: 10,000.")
   private int chunkSize = 10_000;
 
+  @Option(
+      names = "--take-over",
+      description = "Replace mirrors that have commits which this cluster lost in a restore.")
+  private boolean takeOver;
+
   @Override
   void run(Database db) {
     Transfer transfer = new Transfer(output);
-    Pump pump = new Pump(db::call, Transfer.workers());
+    Pump pump = new Pump(db::call, Transfer.workers(), takeOver);
     if (way.partner != null) {
       try (Database partner = ClientOptions.connectForBulk(way.partner)) {
         Pump.Result sent =
@@ -88,6 +93,8 @@ final class SyncCommand extends BulkCommand {
       throw new Failure("--chunk-size is " + chunkSize + "; give 1 or more");
     } else if (since != 0 && way.folder == null) {
       throw new Failure("--since goes with --export; a partner knows by itself what it lacks");
+    } else if (takeOver && !way.files.isEmpty()) {
+      throw new Failure("the source decides that; pass --take-over with --export");
     } else if (!origin.isEmpty() && way.folder != null) {
       throw new Failure("files do not carry the mirrors' name; pass --as with --apply");
     } else if (way.folder != null && new BackupFolder(way.folder).holdsBackup()) {

@@ -41,10 +41,17 @@ public final class Pump {
 
   private final Remote source;
   private final Workers workers;
+  private final boolean takeOver;
 
   public Pump(Remote source, Workers workers) {
+    this(source, workers, false);
+  }
+
+  /** With {@code takeOver}, it also replaces mirrors that have commits which the source lost. */
+  public Pump(Remote source, Workers workers, boolean takeOver) {
     this.source = source;
     this.workers = workers;
+    this.takeOver = takeOver;
   }
 
   /**
@@ -118,7 +125,7 @@ public final class Pump {
   }
 
   private SyncPlan plan(PlanRequest.Builder request) {
-    return source.call(SyncSourceGrpc.getPlanMethod(), request.build());
+    return source.call(SyncSourceGrpc.getPlanMethod(), request.setTakeOver(takeOver).build());
   }
 
   /** Stops at the first wave with a run that was not published, and returns the reasons. */

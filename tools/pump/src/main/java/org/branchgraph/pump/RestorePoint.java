@@ -117,7 +117,10 @@ final class RestorePoint {
     }
   }
 
+  /** A branch that had been deleted has only its partners' pins, and keeps them. */
   private static Entry.Builder unnamed(Entry entry) {
-    return entry.toBuilder().clearName().clearStamp().clearWriters().clearExpiresAt().clearPins();
+    return entry.getName().isEmpty()
+        ? entry.toBuilder()
+        : entry.toBuilder().clearName().clearStamp().clearWriters().clearExpiresAt().clearPins();
   }
 }

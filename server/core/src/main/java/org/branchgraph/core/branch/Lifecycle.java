@@ -190,7 +190,7 @@ public record Lifecycle(Gateway gateway) {
     setLife(update, deleted, LayerState.Life.RETIRED);
   }
 
-  private void setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {
+  public void setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {
     long epoch = Math.max(branch.getEpoch() + 1, gateway.clock().now());
     update.put(branch.setEpoch(epoch));
     LayerState state =

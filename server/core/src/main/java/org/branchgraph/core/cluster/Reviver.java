@@ -30,6 +30,7 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.sync.LostCommits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,6 +187,7 @@ final class Reviver {
     if (found.survivor() != null) {
       requireUnchanged(update, group.row);
       Changes.revive(update, group.id(), found.survivor());
+      LostCommits.after(update, found.revival().getKeptStamp());
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -15,12 +16,14 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.view.Layer;
 
 /** Which stamps pruning has spared, according to one version of the catalog. */
 public final class Retained {
   private final CatalogView catalog;
   private final Supplier<Map<Integer, NavigableSet<Long>>> forkPoints;
+  private final Supplier<Set<Pin>> pinsThroughForks;
   private final Map<Integer, Set<Long>> pins = new HashMap<>();
 
   /** Inside an update, this guards the horizon and the pins that it looks at. */
@@ -28,6 +31,7 @@ public final class Retained {
     this.catalog = catalog;
     CatalogView all = catalog instanceof Catalog.Update update ? update.unguarded() : catalog;
     forkPoints = Suppliers.memoize(() -> findForkPoints(all));
+    pinsThroughForks = Suppliers.memoize(() -> findPinsThroughForks(all));
   }
 
   public boolean holds(Branch branch, long stamp) {
@@ -44,7 +48,9 @@ public final class Retained {
 
   /** By a pin or by a fork. */
   public boolean isPinned(Branch branch, long stamp) {
-    return pinsOf(branch).contains(stamp) || forkPoints(branch).contains(stamp);
+    return pinsOf(branch).contains(stamp)
+        || forkPoints(branch).contains(stamp)
+        || pinsThroughForks.get().contains(Pins.of(branch.getId(), stamp));
   }
 
   Set<Long> pinned(Branch branch) {
@@ -61,6 +67,19 @@ public final class Retained {
         branch.getId(),
         id ->
             Pins.on(catalog, id).values().stream().map(Pin::getStamp).collect(Collectors.toSet()));
+  }
+
+  /** Before it was forked, a branch is its parent. */
+  private static Set<Pin> findPinsThroughForks(CatalogView catalog) {
+    Set<Pin> found = new HashSet<>();
+    for (Pin pin : catalog.rows(Table.PINS, "").values()) {
+      Branch branch = catalog.branch(pin.getBranch());
+      while (branch != null && pin.getStamp() <= branch.getForkedAt()) {
+        found.add(Pins.of(branch.getParent(), pin.getStamp()));
+        branch = catalog.branch(branch.getParent());
+      }
+    }
+    return found;
   }
 
   private static Map<Integer, NavigableSet<Long>> findForkPoints(CatalogView catalog) {

@@ -315,6 +315,7 @@ final class LayerScan {
   private void readRecord(Cursor cursor, byte[] first, PageWriter page) {
     int taken = 0;
     int later = 0;
+    long valueBytes = 0;
     for (byte[] key = first; Skips.isSameRecord(key, first); key = keyAt(cursor)) {
       long version = Keys.stamp(key);
       if (version > stamp) {
@@ -330,10 +331,14 @@ final class LayerScan {
               ? taken == 0 || (spec.getHistory() && !isFull(taken))
               : taken > 0 && spec.getSuperseded();
       if (wanted) {
-        add(page, key, cursor.value());
+        byte[] value = cursor.value();
+        add(page, key, value);
         taken++;
+        valueBytes += value.length - StoredValues.VALUE_OFFSET;
       }
-      if (recent && spec.getHistory() && !isFull(taken)) {
+      boolean enough =
+          taken > 1 && spec.getHistoryBytes() > 0 && valueBytes >= spec.getHistoryBytes();
+      if (recent && spec.getHistory() && !isFull(taken) && !enough) {
         requireRoomForHistory(taken);
         Skips.downTo(cursor, key, stopBelow(version));
       } else if (recent && spec.getSuperseded()) {

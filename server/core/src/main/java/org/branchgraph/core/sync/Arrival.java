@@ -104,12 +104,18 @@ record Arrival(CatalogView catalog, Delivery delivery, String key) {
     return key + "/" + epoch + "/" + Runs.fingerprint(span.toMessage());
   }
 
+  boolean isOutdated() {
+    return mirror()
+        .filter(holder -> Verdict.isOutdated(catalog, delivery.getOrigin(), run(), holder))
+        .isPresent();
+  }
+
   RunStatus status() {
     String what =
         Runs.isNamed(run())
             ? "'" + Runs.mirrorName(delivery.getOrigin(), run()) + "'"
             : "a parent of the branches sent";
-    return switch (verdict()) {
+    return switch (isOutdated() ? new Verdict.Published() : verdict()) {
       case Verdict.Published() -> RunStatus.getDefaultInstance();
       case Verdict.Clash(String reason) -> status(RunStatus.State.REFUSED, reason);
       case Verdict.Overtaken(String reason) -> status(RunStatus.State.REFUSED, reason);

@@ -15,10 +15,12 @@ final class BackupLog {
 
   private BackupLog() {}
 
-  /** Empty unless a recorded backup has the stamp. */
+  /** Empty unless a recorded backup has the stamp, and the cluster still has all its commits. */
   static BackupContents at(CatalogView catalog, long stamp) {
     BackupContents contents = catalog.get(TABLE, key(stamp));
-    return contents == null ? BackupContents.getDefaultInstance() : contents;
+    return contents == null || LostCommits.mayBeIn(catalog, stamp)
+        ? BackupContents.getDefaultInstance()
+        : contents;
   }
 
   /** The backup that this one goes on from stays too, for others that may do the same. */

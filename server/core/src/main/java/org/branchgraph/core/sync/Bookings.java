@@ -74,14 +74,20 @@ final class Bookings {
   }
 
   /**
-   * Whether the run could have its layer now.
+   * Whether the run could have its layer now. What a displaced run wrote is erased, and files may
+   * never be given again, so those wait in the spool until their set is complete.
    *
    * @param complete it can be finished, so it may displace a run that cannot
    */
-  static boolean mayPlace(CatalogView catalog, Verdict verdict, boolean complete) {
+  static boolean mayPlace(Arrival arrival, Verdict verdict, boolean complete) {
     if (!(verdict instanceof Verdict.Extend(Copies.Held held))) {
       return verdict instanceof Verdict.Found;
+    } else if (!complete
+        && !arrival.run().getDirect()
+        && !Origins.isRestoring(arrival.delivery().getOrigin())) {
+      return false;
     }
+    CatalogView catalog = arrival.catalog();
     String writer = held.copy().getWriter();
     Delivery other = writer.isEmpty() ? null : catalog.get(Arrival.DELIVERIES, writer);
     Arrival rival = other == null ? null : new Arrival(catalog, other, writer);
@@ -90,7 +96,7 @@ final class Bookings {
   }
 
   boolean place(Arrival arrival, Verdict verdict, boolean complete) {
-    if (!mayPlace(update, verdict, complete)) {
+    if (!mayPlace(arrival, verdict, complete)) {
       return false;
     } else if (verdict instanceof Verdict.Found(Copies.Held parent)) {
       found(arrival, parent);
@@ -135,6 +141,7 @@ final class Bookings {
             .setOrigin(arrival.delivery().getOrigin())
             .setSource(run.getBranch())
             .addAllPredecessors(run.getPredecessorsList())
+            .putAllInheritedUntil(run.getInheritedUntilMap())
             .setWriter(arrival.key())
             .setTouchedAt(now));
     put(arrival, arrival.delivery().toBuilder().setLayer(layer).setEpoch(now).clearErasing());
@@ -181,9 +188,14 @@ final class Bookings {
     arrival.mirror().ifPresent(caller::requireAdmittedBy);
     Branch.Builder branch = held.branch().toBuilder().clearPublished();
     boolean restoring = Origins.isRestoring(held.copy().getOrigin());
-    held.branch().getPublishedList().stream()
-        .filter(each -> restoring || isStillNeeded(held.branch(), each))
-        .forEach(branch::addPublished);
+    Copy.Builder copy = held.copy().toBuilder().clearWriter().setTouchedAt(now);
+    for (Published each : held.branch().getPublishedList()) {
+      if (restoring || isStillNeeded(held.branch(), each)) {
+        branch.addPublished(each);
+      } else {
+        copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));
+      }
+    }
     for (long stop : run.getStopsList()) {
       branch.addPublishedBuilder().setStamp(stop).setSettledAt(settledAt);
     }
@@ -203,7 +215,6 @@ final class Bookings {
           .setRemainsKeptAfter(run.getDescent().getRemainsKeptAfter())
           .setRemainsSince(Math.max(known, told == 0 ? Runs.stamp(run) : told));
     }
-    Copy.Builder copy = held.copy().toBuilder().clearWriter().setTouchedAt(now);
     save(branch, held.isHidden() ? copy.setOwedTo(name) : copy);
     remove(arrival);
   }
@@ -224,18 +235,22 @@ final class Bookings {
     if (!copy.getOwedTo().isEmpty()) {
       Branch holder = update.branchNamed(copy.getOwedTo());
       Copies.Held mirror = holder == null ? null : Copies.at(update, holder.getId());
+      long last = branch.getPublishedList().getLast().getStamp();
       boolean older =
           mirror != null
               && mirror.yieldsTo(copy.getSource(), copy.getPredecessorsList())
-              && mirror.last() < branch.getPublishedList().getLast().getStamp();
+              && !mirror.isPast(copy.getInheritedUntilMap())
+              && mirror.isBefore(copy.getSource(), last);
       if (holder != null && !older) {
         copy.clearOwedTo();
-        // With no stop but its last, it has nothing for forks to stand on.
-        branch.setDeletedAt(branch.getPublishedCount() == 1 ? now : 0);
+        // It has nothing for forks to stand on if the mirror has its only stop.
+        boolean spare = branch.getPublishedCount() == 1 && mirror != null && mirror.has(last);
+        branch.setDeletedAt(spare ? now : 0);
       } else if (mirror == null || !mirror.copy().getSource().equals(copy.getSource())) {
         if (mirror != null) {
           caller.requireAdmittedBy(mirror.branch());
           branch.clearWriters().addAllWriters(mirror.branch().getWritersList());
+          Copies.put(update, mirror.layer(), mirror.copy().toBuilder().setReplaced(true));
           Copies.delete(update, mirror.layer(), now);
         }
         branch.setName(copy.getOwedTo());

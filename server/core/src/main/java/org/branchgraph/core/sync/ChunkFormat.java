@@ -48,6 +48,9 @@ final class ChunkFormat {
   private ChunkFormat() {}
 
   static ByteString write(Run run, Span span, Cargo cargo) {
+    if (cargo.getSerializedSize() > CARGO_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because("a record is too large for a chunk; make it smaller");
+    }
     byte[] compressed = Zstd.compress(cargo.toByteArray(), COMPRESSION_LEVEL);
     ByteString body =
         Chunk.newBuilder()
@@ -122,7 +125,9 @@ final class ChunkFormat {
 
   private static boolean belongs(Version record, @Nullable Version previous, Chunk chunk) {
     int order = previous == null ? -1 : Spans.ORDER.compare(previous.getKey(), record.getKey());
-    return (order < 0
+    ByteString piece = Bounds.pieceKey(chunk.getSpan().getTo());
+    return (piece == null || piece.equals(record.getKey()))
+        && (order < 0
             || (order == 0 && previous != null && previous.getStamp() < record.getStamp()))
         && isInRun(record.getStamp(), chunk)
         && Spans.contains(Span.of(chunk.getSpan()), Bounds.of(record));

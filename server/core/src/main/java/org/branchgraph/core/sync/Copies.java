@@ -5,6 +5,7 @@ import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -39,10 +40,23 @@ final class Copies {
       return Snapshots.lastPublished(branch);
     }
 
+    boolean isFrom(long cluster) {
+      return copy.getSource().getCluster() == cluster;
+    }
+
     /** Whether it is a copy from that source's cluster, or from one that the source replaces. */
     boolean yieldsTo(SourceBranch source, List<Long> predecessors) {
-      long cluster = copy.getSource().getCluster();
-      return cluster == source.getCluster() || predecessors.contains(cluster);
+      return isFrom(source.getCluster()) || predecessors.contains(copy.getSource().getCluster());
+    }
+
+    /** Whether it has commits that a cluster which was restored from its source lacks. */
+    boolean isPast(Map<Long, Long> inheritedUntil) {
+      return last() > inheritedUntil.getOrDefault(copy.getSource().getCluster(), Long.MAX_VALUE);
+    }
+
+    /** The stamps of two clusters say nothing about each other, and a successor's come later. */
+    boolean isBefore(SourceBranch source, long stamp) {
+      return !isFrom(source.getCluster()) || last() < stamp;
     }
 
     boolean has(long stamp) {
@@ -67,19 +81,31 @@ final class Copies {
         : new Held(branch, copy);
   }
 
-  /** Those that can be read. */
-  static List<Held> of(CatalogView catalog, String origin, SourceBranch source) {
-    return readable(catalog, prefix(origin, source));
+  /** Those that a run may build on: also mirrors that lost their name, while they are stored. */
+  static List<Held> bases(CatalogView catalog, String origin, SourceBranch source) {
+    return published(catalog, prefix(origin, source)).stream()
+        .filter(
+            held ->
+                held.branch().getDeletedAt() == 0
+                    || (held.copy().getReplaced()
+                        && held.branch().getDeletedAt() >= catalog.horizon()))
+        .toList();
   }
 
   static List<Held> under(CatalogView catalog, String origin) {
-    return readable(catalog, origin + "/");
+    return withDeleted(catalog, origin).stream()
+        .filter(held -> held.branch().getDeletedAt() == 0)
+        .toList();
   }
 
   /** Deleted ones too, for as long as forks or merges keep them. */
   static List<Held> withDeleted(CatalogView catalog, String origin) {
+    return published(catalog, origin + "/");
+  }
+
+  private static List<Held> published(CatalogView catalog, String prefix) {
     List<Held> found = new ArrayList<>();
-    for (UInt32Value layer : catalog.rows(BY_SOURCE, origin + "/").values()) {
+    for (UInt32Value layer : catalog.rows(BY_SOURCE, prefix).values()) {
       Branch branch = catalog.branch(layer.getValue());
       Copy copy = catalog.get(TABLE, Integer.toString(layer.getValue()));
       if (branch != null && copy != null && branch.getPublishedCount() > 0) {
@@ -111,17 +137,6 @@ final class Copies {
     if (branch != null && branch.getDeletedAt() == 0) {
       update.put(branch.toBuilder().setDeletedAt(now));
     }
-  }
-
-  private static List<Held> readable(CatalogView catalog, String prefix) {
-    List<Held> found = new ArrayList<>();
-    for (UInt32Value layer : catalog.rows(BY_SOURCE, prefix).values()) {
-      Held held = at(catalog, layer.getValue());
-      if (held != null && held.branch().getPublishedCount() > 0) {
-        found.add(held);
-      }
-    }
-    return found;
   }
 
   private static String prefix(String origin, SourceBranch source) {

@@ -34,7 +34,6 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
 /** Cuts chunks out of one run. */
@@ -45,7 +44,11 @@ final class Cutter {
   record Cut(Span span, Cargo cargo) {}
 
   /** The trails of a span's first records, and where they end. */
-  private record Trails(List<Trail> list, ByteString end) {}
+  private record Trails(List<Trail> list, ByteString end, boolean beforeLongTrail) {
+    Trails(List<Trail> list, ByteString end) {
+      this(list, end, false);
+    }
+  }
 
   private final Gateway gateway;
   private final Lookups lookups;
@@ -77,10 +80,24 @@ final class Cutter {
   /** The chunk that starts where the span does. */
   Cut cut(Span span, int recordsMax, Deadline deadline) {
     SortedMap<Long, Long> committed = new TreeMap<>();
-    Trails found = trails(Bounds.records(span), recordsMax, committed, deadline);
+    Span wanted = Bounds.records(span);
+    ByteString first = wanted.getFrom();
+    ByteString last = Bounds.pieceKey(span.getTo());
+    Trails found =
+        first.equals(Bounds.pieceKey(span.getFrom())) || first.equals(last)
+            ? new Trails(List.of(), first, true)
+            : trails(
+                last == null ? wanted : Spans.between(first, last),
+                recordsMax,
+                committed,
+                deadline);
+    boolean piece = found.beforeLongTrail() && found.end().equals(first);
+    if (piece) {
+      found = piece(first, Bounds.firstStamp(span, first), committed, deadline);
+    }
     Span within =
         Spans.between(span.getFrom(), Comparators.min(found.end(), span.getTo(), Spans.ORDER));
-    Trails taken = fill(withoutLocal(found.list()), within, recordsMax);
+    Trails taken = fill(withoutLocal(found.list()), within, recordsMax, piece);
     List<Version> records = new ArrayList<>();
     taken.list().forEach(trail -> records.addAll(trail.versions()));
     addContent(records, found.list(), deadline);
@@ -119,7 +136,7 @@ final class Cutter {
   }
 
   /** As many of the versions in the span as a chunk may hold. */
-  private static Trails fill(List<Trail> trails, Span span, int recordsMax) {
+  private static Trails fill(List<Trail> trails, Span span, int recordsMax, boolean piece) {
     List<Trail> taken = new ArrayList<>(trails.size());
     int records = 0;
     long bytes = 0;
@@ -128,11 +145,12 @@ final class Cutter {
         return new Trails(taken, trail.key());
       }
       boolean content = Keys.part(trail.key()) == Part.CONTENT;
+      boolean divisible = content || piece;
       List<Version> versions = new ArrayList<>(trail.versions().size());
       taken.add(new Trail(trail.key(), trail.before(), versions));
       for (Version version : trail.versions()) {
-        if (!content || Spans.contains(span, Bounds.of(version))) {
-          if (content && bytes >= CHUNK_BYTES) {
+        if (!divisible || Spans.contains(span, Bounds.of(version))) {
+          if (divisible && bytes >= CHUNK_BYTES) {
             return new Trails(taken, Bounds.of(version));
           }
           versions.add(version);
@@ -150,6 +168,56 @@ final class Cutter {
    * @param committed is given, by stop, the last commit since the one before, changing or not
    */
   private Trails trails(Span span, int limit, SortedMap<Long, Long> committed, Deadline deadline) {
+    Trails started = upToFirstStop(span, limit, committed, deadline);
+    return stops.size() == 1
+        ? started
+        : extend(
+            started.list(),
+            Spans.between(span.getFrom(), started.end()),
+            limit,
+            committed,
+            deadline);
+  }
+
+  /** The record's versions from a stamp on, at least as many as a chunk holds. */
+  private Trails piece(
+      ByteString key, long from, SortedMap<Long, Long> committed, Deadline deadline) {
+    int passed = Math.max(1, (int) stops.stream().filter(stop -> stop < from).count());
+    long reached = stops.get(passed - 1);
+    Version was = lookups.newest(viewAt.apply(reached), List.of(key), deadline).next();
+    Trail trail = new Trail(key, lookups.values(base, List.of(key), deadline).next(), List.of());
+    if (from <= stops.getFirst()) {
+      for (Span span = Spans.of(key); !Spans.of(key).getTo().equals(span.getFrom()); ) {
+        Trails started = upToFirstStop(span, 1, committed, deadline);
+        trail = started.list().isEmpty() ? trail : started.list().getFirst();
+        span = Spans.between(started.end(), span.getTo());
+      }
+    }
+    LongTrail later = longTrail(key, reached, stops.subList(passed, stops.size()), deadline);
+    while (later.hasNext()) {
+      Trail more = new Trail(key, null, later.next());
+      noteCommits(more, committed);
+      trail = atStops(trail, was, more);
+      if (LongTrail.isCutShort(trail.versions())) {
+        return new Trails(List.of(trail), Bounds.of(trail.versions().getLast()));
+      }
+    }
+    return new Trails(List.of(trail), Bounds.past(key));
+  }
+
+  private LongTrail longTrail(ByteString key, long after, List<Long> later, Deadline deadline) {
+    return new LongTrail(
+        after,
+        later,
+        (from, until) ->
+            Lookups.toEnds(
+                    List.of(Spans.of(key)),
+                    rest -> List.of(history(from, until, rest.getFirst(), deadline)))
+                .getFirst());
+  }
+
+  private Trails upToFirstStop(
+      Span span, int limit, SortedMap<Long, Long> committed, Deadline deadline) {
     long firstStop = stops.getFirst();
     ChangePage changes =
         new Delta(gateway, lookups, base, viewAt.apply(firstStop), Part::isMerged)
@@ -164,9 +232,7 @@ final class Cutter {
     for (Change change : changes.list()) {
       trails.add(new Trail(change.key(), change.before(), List.of(version(change))));
     }
-    return stops.size() == 1
-        ? new Trails(trails, end)
-        : extend(trails, Spans.between(span.getFrom(), end), limit, committed, deadline);
+    return new Trails(trails, end);
   }
 
   private Trails extend(
@@ -184,15 +250,14 @@ final class Cutter {
         later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
     Iterator<Version> before = lookups.newest(base, fresh, deadline);
     long bytes = 0;
-    for (Trail more : later) {
-      if (bytes >= CHUNK_BYTES) {
-        end = more.key();
-        break;
+    for (Trail read : later) {
+      boolean isLong = LongTrail.isCutShort(read.versions());
+      if (bytes >= CHUNK_BYTES || (isLong && Bounds.mayGoInPieces(read.key()))) {
+        return new Trails(
+            List.copyOf(trails.headMap(read.key()).values()), read.key(), bytes < CHUNK_BYTES);
       }
-      more.versions().stream()
-          .mapToLong(Remains::writtenAt)
-          .filter(stamp -> stamp > since)
-          .forEach(stamp -> committed.merge(Runs.stopOf(stops, stamp), stamp, Math::max));
+      Trail more = isLong ? inFull(read.key(), deadline) : read;
+      noteCommits(more, committed);
       Trail start = trails.get(more.key());
       Version was = start == null ? before.next() : start.versions().getLast();
       Trail whole =
@@ -208,19 +273,36 @@ final class Cutter {
     return new Trails(List.copyOf(trails.headMap(end).values()), end);
   }
 
+  /** For a record with small versions, but very many. */
+  private Trail inFull(ByteString key, Deadline deadline) {
+    List<Version> versions = new ArrayList<>();
+    longTrail(key, stops.getFirst(), stops.subList(1, stops.size()), deadline)
+        .forEachRemaining(versions::addAll);
+    return new Trail(key, null, versions);
+  }
+
+  private void noteCommits(Trail trail, SortedMap<Long, Long> committed) {
+    trail.versions().stream()
+        .mapToLong(Remains::writtenAt)
+        .filter(stamp -> stamp > since)
+        .forEach(stamp -> committed.merge(Runs.stopOf(stops, stamp), stamp, Math::max));
+  }
+
+  private Page history(long from, long until, Span span, Deadline deadline) {
+    if (deadline.passed()) {
+      throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
+    }
+    ScanSpec.Builder spec = viewAt.apply(until).top().spec(0, false);
+    spec.setSince(from).addAllStops(stops).setHistoryBytes(LongTrail.BYTES_MAX);
+    return Delta.history(gateway, spec, span, deadline);
+  }
+
   private Page history(Span whole, int limit, Deadline deadline) {
-    Layer layer = viewAt.apply(stops.getLast()).top();
     PageWriter history = new PageWriter();
     ByteString resume = ByteString.EMPTY;
     for (Span span = whole;
         span != null && history.count() < limit && history.bytes() < CHUNK_BYTES; ) {
-      if (deadline.passed()) {
-        throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
-      }
-      ScanSpec.Builder spec = layer.spec(0, false);
-      Page page =
-          Delta.history(
-              gateway, spec.setSince(stops.getFirst()).addAllStops(stops), span, deadline);
+      Page page = history(stops.getFirst(), stops.getLast(), span, deadline);
       history.addAll(Pages.retain(page, record -> record.part().isMerged()));
       resume = page.getResume();
       span = Spans.after(span, page);

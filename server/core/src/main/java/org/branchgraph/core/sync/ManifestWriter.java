@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Snapshot;
@@ -53,7 +54,12 @@ final class ManifestWriter {
       }
     }
     while (!withoutBases.isEmpty()) {
-      byTarget.get(withoutBases.remove()).forEach(this::addBase);
+      int id = withoutBases.remove();
+      byTarget.get(id).forEach(this::addBase);
+      // A partner may have merged an earlier state of it than the restored branches have.
+      if (Snapshots.branch(catalog, id).getDeletedAt() != 0) {
+        addPins(id, (key, pin) -> SyncPins.isForPartner(key) && !isAfterGoal(id, pin.getStamp()));
+      }
     }
   }
 
@@ -80,18 +86,22 @@ final class ManifestWriter {
             .addAllWriters(branch.getWritersList())
             .setExpiresAt(ages.expiry(branch));
     goal.getAncestorsList().forEach(ancestor -> entry(ancestor.getBranch()));
-    for (Map.Entry<String, Pin> row : Pins.on(catalog, branch.getId()).entrySet()) {
-      String key = row.getKey();
-      long pinned = row.getValue().getStamp();
-      if (isRestorable(key) && pinned <= entry.getStamp()) {
-        entry
-            .addPinsBuilder()
-            .setKey(key.substring(key.indexOf('/') + 1))
-            .setStamp(pinned)
-            .setTagger(row.getValue().getTagger())
-            .setHolder(keep(branch.getId(), pinned));
-      }
-    }
+    addPins(branch.getId(), (key, pin) -> isRestorable(key) && pin.getStamp() <= entry.getStamp());
+  }
+
+  private void addPins(int branch, BiPredicate<String, Pin> wanted) {
+    Pins.on(catalog, branch)
+        .forEach(
+            (key, pin) -> {
+              if (wanted.test(key, pin)) {
+                entry(branch)
+                    .addPinsBuilder()
+                    .setKey(key.substring(key.indexOf('/') + 1))
+                    .setStamp(pin.getStamp())
+                    .setTagger(pin.getTagger())
+                    .setHolder(keep(branch, pin.getStamp()));
+              }
+            });
   }
 
   /** Whether this is the key of a pin that a manifest may list. */
@@ -100,10 +110,7 @@ final class ManifestWriter {
   }
 
   private void addBase(BasePin pin) {
-    Branch source = catalog.branch(pin.source());
-    if (source == null
-        || Snapshots.view(catalog, source, pin.stamp()).layers().stream()
-            .anyMatch(this::isAfterGoal)) {
+    if (catalog.branch(pin.source()) == null || isAfterGoal(pin.source(), pin.stamp())) {
       return;
     }
     // A merge that the backup may not hold must not release the base before it.
@@ -116,6 +123,11 @@ final class ManifestWriter {
   }
 
   /** A merge that began after the backup's stamp can bring a fork that is newer than that. */
+  private boolean isAfterGoal(int branch, long at) {
+    return Snapshots.view(catalog, Snapshots.of(branch, at)).layers().stream()
+        .anyMatch(this::isAfterGoal);
+  }
+
   private boolean isAfterGoal(Layer layer) {
     Manifest.Entry.Builder known = entries.get(layer.id());
     return known != null && known.getStamp() != 0 && layer.stamp() > known.getStamp();

@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.NamedSnapshot;
@@ -40,7 +42,11 @@ final class Planner {
   private static final class Subject {
     final Branch branch;
     final View inherited;
+
+    /** The partner's stamps that this cluster vouches for, and its others. */
     final NavigableSet<Long> held = new TreeSet<>();
+
+    final Set<Long> doubtful = new HashSet<>();
     final NavigableSet<Long> stops = new TreeSet<>();
 
     /** 0 unless it is asked for. */
@@ -59,14 +65,18 @@ final class Planner {
 
   private final CatalogView catalog;
   private final Retained retained;
+  private final SentLog log;
+  private final boolean takeOver;
   private final long cluster;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
-  Planner(CatalogView catalog, Retained retained, long cluster, List<NamedSnapshot> goals) {
+  Planner(CatalogView catalog, Retained retained, List<NamedSnapshot> goals, boolean takeOver) {
     this.catalog = catalog;
     this.retained = retained;
-    this.cluster = cluster;
+    this.takeOver = takeOver;
+    log = new SentLog(catalog);
+    cluster = Runs.cluster(catalog);
     for (NamedSnapshot goal : goals) {
       Subject subject = subject(goal.getSnapshot().getBranch());
       subject.goal = goal.getSnapshot().getStamp();
@@ -76,6 +86,9 @@ final class Planner {
 
   /** Finishes the partner's unfinished runs first, and stops at every fork and merge base. */
   List<SyncPlan.Wave> forPartner(Holdings holdings) {
+    if (!takeOver) {
+      requireNoneAhead(holdings);
+    }
     for (HeldBranch held : holdings.getBranchesList()) {
       note(held.getBranch(), held.getName(), held.getPublishedList());
     }
@@ -98,31 +111,55 @@ final class Planner {
                 stamp ->
                     stamp > Math.max(start, subject.branch.getForkedAt()) && stamp < subject.goal)
             .forEach(subject.stops::add);
+        subject.stops.removeAll(subject.doubtful);
       }
     }
-    return plan();
+    return plan(true);
   }
 
-  /** Takes the partner to have, as of the stamp, each branch that has ever been sent. */
+  private void requireNoneAhead(Holdings holdings) {
+    Set<String> asked =
+        subjects.values().stream()
+            .filter(subject -> subject.goal != 0 && !subject.branch.getMirror())
+            .map(subject -> subject.branch.getName())
+            .collect(Collectors.toSet());
+    for (HeldBranch held : holdings.getBranchesList()) {
+      if (held.getBranch().getCluster() == cluster
+          && asked.contains(held.getName())
+          && held.getPublishedCount() > 0
+          && log.denies(held.getPublishedList().getLast())) {
+        throw INVALID_ARGUMENT.because(
+            Verdict.ahead(
+                holdings.getOrigin() + "/" + held.getName(), held.getPublishedList().getLast()));
+      }
+    }
+  }
+
+  /** Takes the partner to have what the export with that stamp is known to have sent. */
   List<SyncPlan.Wave> forFiles(long since) {
     for (Subject subject : subjects.values()) {
       Branch branch = subject.branch;
-      boolean had =
+      boolean mayHave =
           branch.getParent() == 0
               || (branch.getForkedAt() < since && SyncPins.everSent(catalog, branch));
-      if (since != 0 && subject.goal != 0 && had) {
-        if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
-          throw EXPIRED.because(
-              "stamp %s of '%s' is no longer kept; export without --since"
-                  .formatted(since, branch.getName()));
-        }
+      if (since == 0 || subject.goal == 0 || !mayHave) {
+        continue;
+      } else if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
+        throw EXPIRED.because(
+            "stamp %s of '%s' is no longer kept; export without --since"
+                .formatted(since, branch.getName()));
+      } else if (!branch.getMirror() && log.denies(since)) {
+        throw INVALID_ARGUMENT.because(
+            "stamp %s is of no export of this cluster's present history; export without --since"
+                .formatted(since));
+      } else if (log.sent(branch, since)) {
         note(Runs.identity(cluster, branch), branch.getName(), List.of(since));
       }
     }
-    return plan();
+    return plan(false);
   }
 
-  private List<SyncPlan.Wave> plan() {
+  private List<SyncPlan.Wave> plan(boolean direct) {
     List<Subject> forksFirst = new ArrayList<>(subjects.values());
     forksFirst.sort(Comparator.comparingInt(subject -> -subject.inherited.layers().size()));
     for (Subject subject : forksFirst) {
@@ -130,7 +167,7 @@ final class Planner {
         subject.stops.add(subject.goal);
       }
       if (!subject.stops.isEmpty()) {
-        add(2 * subject.inherited.layers().size() + 1, Runs.whole(run(subject)));
+        add(2 * subject.inherited.layers().size() + 1, Runs.whole(run(subject).setDirect(direct)));
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
@@ -140,6 +177,9 @@ final class Planner {
     Run.Builder run = Runs.describe(catalog, subject.branch).addAllStops(subject.stops);
     if (subject.goal != 0) {
       run.setName(subject.branch.getName());
+    }
+    if (takeOver) {
+      run.clearInheritedUntil();
     }
     long start = start(subject);
     if (start != 0) {
@@ -163,7 +203,9 @@ final class Planner {
   private long baseIn(Subject parent, long forkPoint, long firstStop) {
     if (parent.held.contains(forkPoint)) {
       return forkPoint;
-    } else if (forkPoint > start(parent) && (parent.goal == 0 || forkPoint <= parent.goal)) {
+    } else if (!parent.doubtful.contains(forkPoint)
+        && forkPoint > start(parent)
+        && (parent.goal == 0 || forkPoint <= parent.goal)) {
       parent.stops.add(forkPoint);
       return forkPoint;
     }
@@ -178,21 +220,27 @@ final class Planner {
     boolean moves = subject.goal != 0 && subject.mirrored != 0;
     long last = moves ? subject.mirrored : subject.furthest;
     boolean usable = last != 0 && (moves || subject.goal == 0 || last < subject.goal);
-    return usable && retained.holds(subject.branch, last) ? last : 0;
+    return usable && subject.held.contains(last) && retained.holds(subject.branch, last) ? last : 0;
   }
 
   private boolean isWorthFinishing(Subject subject, Run run) {
     Runs.check(run);
     Subject base = find(run.getBase());
     return (!Runs.isNamed(run) || (subject.goal != 0 && Runs.stamp(run) > subject.mirrored))
-        && (!run.hasBase() || (base != null && retained.holds(base.branch, run.getBaseStamp())))
-        && run.getStopsList().stream().allMatch(stop -> retained.holds(subject.branch, stop));
+        && (!run.hasBase() || (base != null && canSend(base, run.getBaseStamp())))
+        && run.getStopsList().stream().allMatch(stop -> canSend(subject, stop));
+  }
+
+  private boolean canSend(Subject subject, long stamp) {
+    return retained.holds(subject.branch, stamp) && log.vouchesFor(subject.branch, stamp);
   }
 
   private void note(SourceBranch branch, String name, List<Long> published) {
     Subject subject = find(branch);
     if (subject != null && !published.isEmpty()) {
-      subject.held.addAll(published);
+      for (long stamp : published) {
+        (log.vouchesFor(subject.branch, stamp) ? subject.held : subject.doubtful).add(stamp);
+      }
       subject.furthest = Math.max(subject.furthest, published.getLast());
       if (!name.isEmpty()) {
         subject.mirrored = Math.max(subject.mirrored, published.getLast());

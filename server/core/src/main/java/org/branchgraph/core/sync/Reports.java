@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,7 +38,8 @@ final class Reports {
           .addAllPublished(Lists.transform(held.branch().getPublishedList(), Published::getStamp));
     }
     for (Arrival arrival : Arrival.under(catalog, origin + "/")) {
-      if (arrival.isPlaced()) {
+      if (arrival.isPlaced()
+          || (arrival.run().getDirect() && arrival.verdict() instanceof Verdict.Extend)) {
         holdings
             .addUnfinishedBuilder()
             .setRun(arrival.run())
@@ -92,7 +94,8 @@ final class Reports {
           .setSourceUnixMillis(Stamps.toUnixMillis(last.getStamp()))
           .setPublishedUnixMillis(new WallTimes(catalog).toUnixMillis(last.getSettledAt()));
     }
-    for (Arrival arrival : Arrival.under(catalog, "")) {
+    for (Arrival arrival :
+        Iterables.filter(Arrival.under(catalog, ""), each -> !each.isOutdated())) {
       List<ChunkReceipt> received = arrival.received();
       long missing =
           arrival.missing().stream()

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.EntityChange;
@@ -31,6 +32,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
@@ -40,10 +42,22 @@ import org.branchgraph.core.view.View;
  */
 record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
   RestoreResult restore(ClientChange change) {
-    Receipt receipt = change.prepareAndMake(() -> prepare(change));
+    Receipt receipt;
+    try {
+      receipt = change.prepareAndMake(() -> prepare(change));
+    } catch (Failure failure) {
+      // The janitor does this too, if it fails.
+      gateway.lane().start(() -> thaw(change.deadline())).settle();
+      throw failure;
+    }
     RestoreResult result = Protos.parse(RestoreResult.parser(), receipt.getReply());
     new Lifecycle(gateway).awaitShards(Set.of(Charter.MAIN), change.deadline());
     return result;
+  }
+
+  private void thaw(Deadline deadline) {
+    gateway.catalog().change(deadline, update -> new Freeze(gateway).end(update, Long.MAX_VALUE));
+    new Lifecycle(gateway).awaitShards(Set.of(Charter.MAIN), deadline);
   }
 
   private ClientChange.Body prepare(ClientChange change) {
@@ -55,22 +69,27 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
       throw NOT_FOUND.because("there is no mirror under '" + origin + "/' to restore");
     }
     ManifestReader backup = new ManifestReader(catalog, origin, manifests);
-    Branch main = catalog.branchNamed(Charter.MAIN);
-    if (main != null && mirrors.stream().map(backup::nameOf).anyMatch(Charter.MAIN::equals)) {
-      requireEmpty(main, deadline);
-    }
+    Optional<Branch> replaced =
+        Optional.ofNullable(catalog.branchNamed(Charter.MAIN))
+            .filter(main -> mirrors.stream().map(backup::nameOf).anyMatch(Charter.MAIN::equals));
+    // A cluster that is in use must not be frozen, even briefly.
+    replaced.ifPresent(main -> requireEmpty(main, deadline));
     long newest = copies.stream().mapToLong(Copies.Held::last).max().orElseThrow();
     ForeignStamps.overtake(gateway, newest, deadline);
     List<Branch> branches = copies.stream().map(Copies.Held::branch).toList();
     long settledAt = new Snapshots(gateway).settle(branches, deadline);
+    long epoch = replaced.map(main -> new Freeze(gateway).begin(main, deadline)).orElse(0L);
+    replaced.ifPresent(main -> requireEmpty(main, deadline));
     return update -> {
+      replaced.ifPresent(main -> Freeze.requireUnbroken(update, main, epoch));
       branches.forEach(branch -> change.requireUnchanged(update, branch));
       return Receipt.newBuilder().setReply(convert(update, copies, settledAt).toByteString());
     };
   }
 
   private void requireEmpty(Branch main, Deadline deadline) {
-    View view = gateway.views().latest(main, deadline);
+    long stamp = new Snapshots(gateway).settle(List.of(main), deadline);
+    View view = Snapshots.view(gateway.catalog().view(), main, stamp);
     for (Span span = Spans.all(); span != null; ) {
       Difference.Slice slice =
           new Difference(gateway, Delta.NOTHING, view).page(span, 16, deadline);
@@ -100,17 +119,19 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
     for (Copies.Held copy : copies) {
       Manifest.Entry entry = backup.entryOf(copy);
       Copies.forget(update, copy.layer(), copy.copy());
-      Runs.succeed(update, copy.copy().getSource().getCluster());
-      copy.copy().getPredecessorsList().forEach(cluster -> Runs.succeed(update, cluster));
+
       if (copy.isHidden() && entry.hasMirrorOf()) {
         // Its own source's next sync goes on from it.
-        Copy.Builder mirror = copy.copy().toBuilder().clearPredecessors();
+        Copy.Builder mirror = copy.copy().toBuilder().clearPredecessors().clearInheritedUntil();
         Copies.add(
             update,
             copy.layer(),
             mirror.setOrigin(entry.getOrigin()).setSource(entry.getMirrorOf()));
       } else if (copy.isHidden()) {
         update.put(writable(update, copy, settledAt).setDeletedAt(now));
+        if (entry.getName().isEmpty()) {
+          backup.pin(update, copy);
+        }
       } else {
         String name = backup.nameOf(copy);
         takeName(update, name);
@@ -129,6 +150,7 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
             .setSnapshot(Snapshots.of(copy.layer(), settledAt));
       }
     }
+    Predecessors.succeed(update, copies);
     backup.pinBases(update);
     discardOtherAttempts(update, now);
     if (!manifests.stream().anyMatch(Manifest::getComplete)) {

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -14,8 +15,12 @@ final class Retries {
   private Retries() {}
 
   static <T> T update(Gateway gateway, Deadline deadline, Function<Catalog.Update, T> body) {
+    return repeatable(() -> gateway.catalog().update(deadline, body));
+  }
+
+  static <T> T repeatable(Supplier<T> step) {
     try {
-      return gateway.catalog().update(deadline, body);
+      return step.get();
     } catch (Failure failure) {
       throw failure.kind() == OUTCOME_UNKNOWN ? UNAVAILABLE.because(failure.getMessage()) : failure;
     }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -112,7 +113,7 @@ final class RunWriter {
         trail -> !cargo.getSampled() || Probes.includes(trail, Runs.stamp(run));
     List<Trail> owned =
         Trail.of(stored.stream().filter(each -> Keys.part(each.getKey()).isOwned()).toList());
-    List<Trail> based = withBases(owned, inherited, probed, deadline);
+    List<Trail> based = withBases(owned, published, inherited, probed, deadline);
     List<Trail> held =
         cargo.getSampled()
             ? Lists.transform(based, trail -> Probes.sampled(trail, Runs.stamp(run)))
@@ -131,7 +132,7 @@ final class RunWriter {
   }
 
   private List<Trail> hashed(List<Trail> read, Deadline deadline) {
-    return withBases(read, hashedBelow, trail -> true, deadline);
+    return withBases(read, published, hashedBelow, trail -> true, deadline);
   }
 
   /**
@@ -171,7 +172,11 @@ final class RunWriter {
       writer.remove(
           Lists.transform(Pages.versions(page), each -> each.toBuilder().clearValue().build()),
           deadline);
-      span = Spans.after(span, page);
+      boolean more =
+          Trail.of(Pages.versions(page)).stream()
+              .map(Trail::versions)
+              .anyMatch(LongTrail::isCutShort);
+      span = more ? span : Spans.after(span, page);
     }
     new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch() + 1).fence(deadline);
   }
@@ -192,7 +197,15 @@ final class RunWriter {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
       Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
-      hashed(Trail.of(counted(Pages.versions(page), deadline)), deadline)
+      List<Version> ofShort = new ArrayList<>();
+      for (Trail trail : Trail.of(Pages.versions(page))) {
+        if (LongTrail.isCutShort(trail.versions())) {
+          addLong(trail, settled, amounts, deadline);
+        } else {
+          ofShort.addAll(trail.versions());
+        }
+      }
+      hashed(Trail.of(counted(ofShort, deadline)), deadline)
           .forEach(trail -> trail.addTo(amounts, run.getStopsList()));
       span = Spans.after(span, page);
     }
@@ -204,6 +217,46 @@ final class RunWriter {
     List<Trail.HashStep> steps = new ArrayList<>();
     amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(hash, stop, sum)));
     return steps;
+  }
+
+  /** Adds how far the record moves its owner's hash, holding only a few versions at a time. */
+  private void addLong(Trail read, long settled, Map<Long, Sum> amounts, Deadline deadline) {
+    List<Version> last =
+        read.versions().stream().filter(each -> each.getStamp() <= published).toList();
+    LongTrail later =
+        new LongTrail(
+            published,
+            run.getStopsList(),
+            (since, until) ->
+                versions(
+                    read.key(),
+                    history(settled, until).setSince(since).setHistoryBytes(LongTrail.BYTES_MAX),
+                    deadline));
+    while (later.hasNext()) {
+      List<Version> some = Stream.concat(last.stream(), later.next().stream()).toList();
+      long since = last.isEmpty() ? published : last.getFirst().getStamp();
+      withBases(Trail.of(counted(some, deadline)), since, hashedBelow, trail -> true, deadline)
+          .forEach(trail -> trail.addTo(amounts, run.getStopsList()));
+      last = List.of(some.getLast());
+    }
+  }
+
+  private List<Version> versions(ByteString key, ScanSpec.Builder spec, Deadline deadline) {
+    return lookups.versions(spec.build(), List.of(Spans.of(key)), deadline).getFirst();
+  }
+
+  /**
+   * As {@link #readBack}, without the record's other pieces. Its owner is cut, so has no hash yet.
+   */
+  private List<Version> readBackPiece(
+      ByteString key, List<Version> sent, long settled, Deadline deadline) {
+    ScanSpec.Builder own =
+        history(settled, sent.getLast().getStamp()).setSince(sent.getFirst().getStamp() - 1);
+    List<Version> versions = new ArrayList<>(versions(key, own, deadline));
+    if (!isFounding()) {
+      versions.addAll(versions(key, history(settled, published).clearHistory(), deadline));
+    }
+    return Keys.part(key).isOwned() ? versions : List.of();
   }
 
   /** The last trail of each step's owner must be that of its hash. */
@@ -225,6 +278,10 @@ final class RunWriter {
    * layer holds nothing but this run, so one scan does for all the keys.
    */
   private List<Version> readBack(Span span, List<Version> sent, long settled, Deadline deadline) {
+    ByteString piece = Bounds.pieceKey(span.getTo());
+    if (piece != null) {
+      return readBackPiece(piece, sent, settled, deadline);
+    }
     List<Span> spans =
         isFounding()
             ? List.of(Bounds.records(span))
@@ -266,15 +323,16 @@ final class RunWriter {
   }
 
   /**
-   * Tells the run's versions from those that they supersede, and looks up the wanted ones below.
+   * Tells the versions above a stamp from those that they supersede, and looks up the wanted ones
+   * below.
    */
   private List<Trail> withBases(
-      List<Trail> read, View below, Predicate<Trail> wanted, Deadline deadline) {
+      List<Trail> read, long since, View below, Predicate<Trail> wanted, Deadline deadline) {
     List<Trail> trails = new ArrayList<>(read);
     List<Integer> unknown = new ArrayList<>();
     for (int i = 0; i < trails.size(); i++) {
       List<Version> all = trails.get(i).versions();
-      if (!all.isEmpty() && all.getFirst().getStamp() <= published) {
+      if (!all.isEmpty() && all.getFirst().getStamp() <= since) {
         ByteString before = Change.valueOf(all.getFirst());
         trails.set(i, new Trail(trails.get(i).key(), before, all.subList(1, all.size())));
       } else if (!below.layers().isEmpty() && wanted.test(trails.get(i))) {
@@ -291,7 +349,11 @@ final class RunWriter {
 
   /** Reads the versions above the published stamp, each record's followed by its published one. */
   private ScanSpec unpublished(long settled, long until) {
-    return history(settled, until).setSince(published).setSuperseded(true).build();
+    return history(settled, until)
+        .setSince(published)
+        .setSuperseded(true)
+        .setHistoryBytes(LongTrail.BYTES_MAX)
+        .build();
   }
 
   private ScanSpec.Builder history(long settled, long until) {

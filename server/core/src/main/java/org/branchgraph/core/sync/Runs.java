@@ -5,7 +5,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Comparators;
-import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -16,10 +15,8 @@ import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.View;
@@ -27,9 +24,6 @@ import org.branchgraph.core.view.View;
 /** Facts about runs. */
 final class Runs {
   private static final int STOPS_MAX = 1_000_000;
-
-  private static final Table<Int64Value> PREDECESSORS =
-      new Table<>("predecessor", Int64Value.parser());
 
   private Runs() {}
 
@@ -66,15 +60,6 @@ final class Runs {
     return Hashing.xxh3_64().hashBytesToLong(Roster.clusterId(catalog).getBytes(UTF_8)) | 1;
   }
 
-  /** The clusters that this one was restored from, directly or not. */
-  static List<Long> predecessors(CatalogView catalog) {
-    return catalog.rows(PREDECESSORS, "").values().stream().map(Int64Value::getValue).toList();
-  }
-
-  static void succeed(Catalog.Update update, long predecessor) {
-    update.put(PREDECESSORS, Long.toHexString(predecessor), Int64Value.of(predecessor));
-  }
-
   static SourceBranch identity(long cluster, Branch branch) {
     return SourceBranch.newBuilder()
         .setCluster(cluster)
@@ -96,7 +81,8 @@ final class Runs {
     return Run.newBuilder()
         .setBranch(identity(cluster(catalog), branch))
         .setDescent(descent.toBuilder().setRemainsKeptAfter(KeptRemains.after(catalog, branch)))
-        .addAllPredecessors(predecessors(catalog))
+        .addAllPredecessors(Predecessors.of(catalog))
+        .putAllInheritedUntil(Predecessors.inheritedUntil(catalog, branch))
         .setImportsKeptFrom(OldImports.keptFrom(catalog, branch));
   }
 

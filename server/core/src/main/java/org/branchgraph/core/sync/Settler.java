@@ -69,7 +69,7 @@ final class Settler {
     for (Run run : asked) {
       Runs.check(run);
       Arrival arrival = Arrival.of(catalog, origin, run);
-      if (!(arrival.verdict() instanceof Verdict.Published)) {
+      if (!arrival.isOutdated()) {
         arrival.mirror().ifPresent(caller::requireAdmittedBy);
       }
       result.addRuns(arrival.status());
@@ -135,7 +135,7 @@ final class Settler {
   private static boolean isPlaceable(Arrival arrival) {
     return arrival.delivery().getSpool() != 0
         && !arrival.isPlaced()
-        && Bookings.mayPlace(arrival.catalog(), arrival.verdict(), arrival.missing().isEmpty());
+        && Bookings.mayPlace(arrival, arrival.verdict(), arrival.missing().isEmpty());
   }
 
   private boolean unspool() {
@@ -212,6 +212,7 @@ final class Settler {
             .setName(name.substring(origin.length() + 1))
             .setBase(source)
             .setBaseStamp(mirror.last())
+            .setDirect(true)
             .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
             .addStops(owing.last());
     if (owing.branch().hasDescent()) {

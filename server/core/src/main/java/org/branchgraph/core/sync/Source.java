@@ -38,7 +38,7 @@ import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
-/** The source's end of sync. It keeps nothing but pins. */
+/** The source's end of sync. It keeps only pins, and a record of what it has sent. */
 final class Source {
   private static final int CHUNK_RECORDS_DEFAULT = 10_000;
   private static final int PIECES_AT_ONCE_MIN = 8;
@@ -66,7 +66,9 @@ final class Source {
     if (request.getSince() != 0) {
       gateway.views().requirePast(request.getSince());
     }
-    overtakePredecessors(request.getHoldings(), deadline);
+    if (request.getTakeOver()) {
+      overtakeLostStamps(request.getHoldings(), deadline);
+    }
     List<NamedSnapshot> goals = snapshots.latest(branches, deadline);
     awaitClock(goals);
     // A fork made during the barrier should be among the stops.
@@ -79,14 +81,17 @@ final class Source {
    * the next branch of a name, on whatever shard, must not be sent at a lower stamp than this one.
    */
   private void awaitClock(List<NamedSnapshot> goals) {
-    CatalogView catalog = gateway.catalog().view();
-    long highest =
-        goals.stream()
-            .map(NamedSnapshot::getSnapshot)
-            .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
-            .mapToLong(Snapshot::getStamp)
-            .reduce(0, Math::max);
-    gateway.lane().sleep(Math.max(0, highest - gateway.clock().now()) / Stamps.MILLISECOND);
+    long stamp = ownStamp(gateway.catalog().view(), goals);
+    gateway.lane().sleep(Math.max(0, stamp - gateway.clock().now()) / Stamps.MILLISECOND);
+  }
+
+  /** 0 if all the goals are mirrors, whose stamps are another cluster's. */
+  private static long ownStamp(CatalogView catalog, List<NamedSnapshot> goals) {
+    return goals.stream()
+        .map(NamedSnapshot::getSnapshot)
+        .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
+        .mapToLong(Snapshot::getStamp)
+        .reduce(0, Math::max);
   }
 
   private SyncPlan plan(
@@ -103,7 +108,7 @@ final class Source {
     if (request.getBackup()) {
       planBackup(update, retained, request, plan);
     } else {
-      Planner planner = new Planner(catalog, retained, Runs.cluster(catalog), goals);
+      Planner planner = new Planner(catalog, retained, goals, request.getTakeOver());
       plan.addAllWaves(
           request.hasHoldings()
               ? planner.forPartner(request.getHoldings())
@@ -111,6 +116,10 @@ final class Source {
     }
     SyncPins pins = new SyncPins(update, caller, request.getHoldings());
     plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
+    long stamp = ownStamp(catalog, goals);
+    if (stamp != 0) {
+      SentLog.add(update, stamp, plan.build());
+    }
     return plan.build();
   }
 
@@ -127,11 +136,11 @@ final class Source {
     plan.addAllWaves(planner.waves()).setManifest(manifest);
   }
 
-  /** A mirror never goes back, and that of the cluster which this one replaces may be far ahead. */
-  private void overtakePredecessors(Holdings holdings, Deadline deadline) {
-    List<Long> predecessors = Runs.predecessors(gateway.catalog().view());
+  /** A mirror of this cluster never goes back, and the history that was lost may have run ahead. */
+  private void overtakeLostStamps(Holdings holdings, Deadline deadline) {
+    long cluster = Runs.cluster(gateway.catalog().view());
     holdings.getBranchesList().stream()
-        .filter(held -> predecessors.contains(held.getBranch().getCluster()))
+        .filter(held -> held.getBranch().getCluster() == cluster)
         .flatMap(held -> held.getPublishedList().stream())
         .max(Long::compare)
         .ifPresent(stamp -> ForeignStamps.overtake(gateway, stamp, deadline));

@@ -17,6 +17,8 @@ public final class SyncJanitor {
   private static final long DELIVERY_KEPT = 30 * DAY;
   private static final long HIDDEN_COPY_KEPT = 7 * DAY;
 
+  private static final long FREEZE_KEPT = 30 * Stamps.SECOND;
+
   private SyncJanitor() {}
 
   public static void register(Gateway gateway, Duties duties) {
@@ -38,6 +40,7 @@ public final class SyncJanitor {
                 }
               }
               sweepCopies(update, now);
+              new Freeze(gateway).end(update, now - FREEZE_KEPT);
             });
   }
 

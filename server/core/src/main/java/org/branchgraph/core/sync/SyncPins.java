@@ -1,6 +1,9 @@
 package org.branchgraph.core.sync;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -11,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
@@ -40,6 +44,11 @@ final class SyncPins {
   private static final String RESTORED = "restored/";
   private static final String BASE = "base/";
   private static final String STOP = "stop/";
+
+  /** For files, in place of {@link #BASE}, under which release 0.2.0 mixed the two. */
+  private static final String EXPORT = "export/";
+
+  private static final String BACKUP = "backup/";
 
   /** A branch, a partner's id, a kind and a stamp. */
   private static final Pattern KEY =
@@ -74,9 +83,22 @@ final class SyncPins {
     return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
   }
 
-  /** Whether this is the key of a pin for a partner that is synced directly. */
+  /** Whether a run of the branch has ended at the stamp. */
+  static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
+    return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
+        .anyMatch(row -> row.getValue().getStamp() == stamp && !kind(row.getKey()).equals(STOP));
+  }
+
+  /** Whether this is the key of a pin of a snapshot that a partner may have. */
   static boolean isForPartner(String key) {
-    return Pins.isOwnedBy(key, OWNER) && !Pins.isOwnedBy(key, OWNER + FILES);
+    return Pins.isOwnedBy(key, OWNER)
+        && !Pins.isOwnedBy(key, OWNER + FILES + BACKUP)
+        && !Pins.isOwnedBy(key, OWNER + FILES + STOP);
+  }
+
+  private static String kind(String key) {
+    int end = key.lastIndexOf('/');
+    return key.substring(key.lastIndexOf('/', end - 1) + 1, end + 1);
   }
 
   /** The original may have gone on, and then its partners' forks last agree with it here. */
@@ -109,11 +131,12 @@ final class SyncPins {
 
   void pin(Run run) {
     int branch = run.getBranch().getId();
-    run.getStopsList().forEach(stop -> put(branch, stop == Runs.stamp(run) ? BASE : STOP, stop));
+    String end = !isForFiles() ? BASE : run.getOfBackup() ? BACKUP : EXPORT;
+    run.getStopsList().forEach(stop -> put(branch, stop == Runs.stamp(run) ? end : STOP, stop));
     if (run.hasBase() && !Runs.continues(run)) {
       put(run.getBase().getId(), STOP, run.getBaseStamp());
     } else if (run.hasBase()) {
-      put(branch, BASE, run.getBaseStamp());
+      put(branch, end, run.getBaseStamp());
     }
   }
 
@@ -139,15 +162,16 @@ final class SyncPins {
         Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), key -> Pins.isOwnedBy(key, infix));
     Set<GlobalSnapshot> bases = Set.copyOf(holdings.getBasesList());
     Descents descents = new Descents(update.unguarded());
-    Map<Integer, Integer> newer = new HashMap<>();
+    Multiset<List<Object>> newer = HashMultiset.create();
     long recent = Ages.at(update.unguarded(), now).ago(GRACE);
     int released = 0;
-    for (Map.Entry<String, Pin> entry : List.copyOf(mine.entrySet()).reversed()) {
+    for (Map.Entry<String, Pin> entry : newestFirst(mine)) {
       Pin pin = entry.getValue();
+      String kind = kind(entry.getKey());
       boolean kept =
-          entry.getKey().contains(infix + BASE)
+          !kind.equals(STOP)
               && (isForFiles()
-                  ? newer.merge(pin.getBranch(), 1, Integer::sum) <= EXPORTS_KEPT
+                  ? isAmongLast(pin.getBranch(), kind, newer)
                   : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
       if (!kept
           && mayRelease(pin)
@@ -167,6 +191,18 @@ final class SyncPins {
     return isForFiles()
         || caller.role() == Caller.Role.ADMIN
         || pin.getTagger().equals(caller.user());
+  }
+
+  private static List<Map.Entry<String, Pin>> newestFirst(Map<String, Pin> pins) {
+    return pins.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().getStamp()))
+        .toList();
+  }
+
+  /** Counts the pin. One that does not say what it is for gives way to both kinds. */
+  private static boolean isAmongLast(int branch, String kind, Multiset<List<Object>> newer) {
+    Stream.of(kind, BASE).distinct().forEach(each -> newer.add(List.of(branch, each)));
+    return newer.count(List.of(branch, kind)) <= EXPORTS_KEPT;
   }
 
   private boolean isForFiles() {

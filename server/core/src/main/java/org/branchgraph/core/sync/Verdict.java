@@ -43,10 +43,12 @@ sealed interface Verdict {
       return new Clash("'" + name + "' exists and is no mirror; delete it, or sync with --as");
     } else if (mirror != null && !mirror.yieldsTo(run.getBranch(), run.getPredecessorsList())) {
       return new Clash("'" + name + "' mirrors another cluster; delete it, or sync with --as");
+    } else if (mirror != null && mirror.isPast(run.getInheritedUntilMap())) {
+      return new Clash(ahead(name, mirror.last()));
     }
-    List<Copies.Held> copies = Copies.of(catalog, origin, run.getBranch());
-    boolean behind = Runs.isNamed(run) && (mirror == null || mirror.last() < Runs.stamp(run));
-    if (!behind && isSpare(run, copies)) {
+    List<Copies.Held> copies = Copies.bases(catalog, origin, run.getBranch());
+    boolean behind = isBehind(mirror, run);
+    if (!behind && isSpare(run, copies) && !mayServeLaterSets(run, copies, mirror)) {
       return new Published();
     } else if (behind && copies.stream().anyMatch(each -> owes(each, run))) {
       return new Owed();
@@ -56,7 +58,11 @@ sealed interface Verdict {
     boolean sameBranch = mirror != null && mirror.copy().getSource().equals(run.getBranch());
     Verdict verdict = onBase(catalog, origin, run, sameBranch ? mirror : null);
     boolean baseMissing = verdict instanceof Early && Runs.continues(run);
-    if (baseMissing && mirror != null && sameBranch && mirror.last() > run.getBaseStamp()) {
+    if (behind
+        && baseMissing
+        && mirror != null
+        && sameBranch
+        && mirror.last() > run.getBaseStamp()) {
       return new Overtaken(
           ("'%s' is at stamp %s, and does not hold this set's base %s; export again with"
                   + " --since %2$s")
@@ -65,10 +71,43 @@ sealed interface Verdict {
     return verdict;
   }
 
+  static String ahead(String mirror, long stamp) {
+    return ("'%s' is at stamp %s, and may have commits that this source lost in a restore or a"
+            + " revival; save what you need of it, and sync or export with --take-over")
+        .formatted(mirror, stamp);
+  }
+
+  /** Whether nobody need wait for the run, even if the partner keeps it. */
+  static boolean isOutdated(CatalogView catalog, String origin, Run run, Branch holder) {
+    return !isBehind(Copies.at(catalog, holder.getId()), run)
+        && isSpare(run, Copies.bases(catalog, origin, run.getBranch()));
+  }
+
+  private static boolean isBehind(Copies.@Nullable Held mirror, Run run) {
+    return Runs.isNamed(run)
+        && (mirror == null || mirror.isBefore(run.getBranch(), Runs.stamp(run)));
+  }
+
+  /**
+   * Files that a newer set has overtaken may bring the stamps that a fork in other files starts
+   * from. They have done their part if the mirror has had such stamps, and let them go.
+   */
+  private static boolean mayServeLaterSets(
+      Run run, List<Copies.Held> copies, Copies.@Nullable Held mirror) {
+    return !run.getDirect()
+        && mirror != null
+        && Runs.stamp(run) > mirror.copy().getDroppedUntil()
+        && !haveAll(copies, run.getStopsList());
+  }
+
+  private static boolean haveAll(List<Copies.Held> copies, List<Long> stamps) {
+    return stamps.stream().allMatch(stop -> copies.stream().anyMatch(each -> each.has(stop)));
+  }
+
   private static Verdict onBase(
       CatalogView catalog, String origin, Run run, Copies.@Nullable Held mirror) {
     List<Copies.Held> bases =
-        Copies.of(catalog, origin, run.getBase()).stream()
+        Copies.bases(catalog, origin, run.getBase()).stream()
             .filter(each -> each.has(run.getBaseStamp()))
             .sorted(Comparator.comparing(Copies.Held::isHidden))
             .toList();
@@ -85,12 +124,11 @@ sealed interface Verdict {
     return bases.isEmpty() ? new Early() : new Found(bases.getFirst());
   }
 
-  /** Whether forks can do without it, given that the mirror can. */
+  /** Whether the forks that travel with it can do without it, given that the mirror can. */
   private static boolean isSpare(Run run, List<Copies.Held> copies) {
     List<Long> forkPoints =
         run.getStopsList().subList(0, run.getStopsCount() - (Runs.isNamed(run) ? 1 : 0));
-    return (Runs.isNamed(run) && Runs.continues(run))
-        || forkPoints.stream().allMatch(stop -> copies.stream().anyMatch(each -> each.has(stop)));
+    return (Runs.isNamed(run) && Runs.continues(run)) || haveAll(copies, forkPoints);
   }
 
   private static boolean owes(Copies.Held copy, Run run) {

@@ -27,13 +27,13 @@ public record View(List<Layer> layers) {
       }
       long above = layers.getLast().stamp();
       kept |= above >= child.getForkedAt();
-      if (above < child.getForkedAt()) {
-        layers.add(layer(parent, above, kept));
-      } else if (parent.getMirror()) {
-        layers.add(new Layer(parent.getId(), child.getForkedAt(), child.getSettledAt(), true));
-      } else {
-        layers.add(layer(parent, child.getForkedAt(), true));
-      }
+      long at = Math.min(above, child.getForkedAt());
+      // A fork or a pin outlasts its stamp's place among a mirror's published ones.
+      boolean held = at == child.getForkedAt() || (kept && at > parent.getForkedAt());
+      layers.add(
+          parent.getMirror() && held
+              ? new Layer(parent.getId(), at, child.getSettledAt(), true)
+              : layer(parent, at, kept));
       child = parent;
     }
     return new View(layers);

@@ -155,17 +155,27 @@ public final class Views {
     requirePast(stamp);
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);
-    boolean beforeRestore = stamp < branch.getRestoredAt();
+    boolean beforeRestore = isLostInRestore(catalog.view(), branch, stamp);
     if (!pinned && (beforeRestore || stamp < clock.now() - catalog.view().retention())) {
       CatalogView current = catalog.refresh(deadline);
       pinned = Pins.hold(current, branch.getId(), stamp);
       if (!pinned
-          && (beforeRestore || stamp < Ages.at(current, clock.now()).ago(current.retention()))) {
+          && (isLostInRestore(current, branch, stamp)
+              || stamp < Ages.at(current, clock.now()).ago(current.retention()))) {
         throw EXPIRED.because(
             "stamp " + stamp + " is past retention; a tag keeps a stamp for longer");
       }
     }
     return View.of(catalog.view(), branch, stamp, pinned);
+  }
+
+  /** A restore brings only the pinned stamps of the past, and a fork's past is its parent's. */
+  private static boolean isLostInRestore(CatalogView catalog, Branch branch, long stamp) {
+    Branch parent = stamp < branch.getForkedAt() ? catalog.branch(branch.getParent()) : null;
+    return (stamp < branch.getRestoredAt()
+            || (parent != null && isLostInRestore(catalog, parent, stamp)))
+        && stamp != branch.getForkedAt()
+        && !Pins.hold(catalog, branch.getId(), stamp);
   }
 
   /**

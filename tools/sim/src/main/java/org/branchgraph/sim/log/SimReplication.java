@@ -149,6 +149,11 @@ public final class SimReplication {
     held.add(new Seat(group, node));
   }
 
+  /** For a cluster whose disks are all put back, so that its logs rightly go another way. */
+  public void forgetHistory() {
+    histories.clear();
+  }
+
   public void releaseAll() {
     held.clear();
   }

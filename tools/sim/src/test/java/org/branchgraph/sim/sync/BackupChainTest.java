@@ -23,7 +23,6 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.sim.Seeds;
-import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.model.Graph;
@@ -111,7 +110,7 @@ class BackupChainTest {
   }
 
   private static void sync(Site from, Site to) {
-    new Pump(from.client.remote(), from.workers)
+    new Pump(from.client.remote(), from.workers, true)
         .sync(to.client.remote(), "", List.of("main"), 0, moved -> {});
   }
 
@@ -166,13 +165,8 @@ class BackupChainTest {
     }
 
     void startOnAClockThatIsAhead() {
-      for (long error : List.of(MONTH_MILLIS, 0L)) {
-        site.cluster.nodes().forEach(SimNode::crash);
-        site.cluster.nodes().forEach(node -> node.host().setClockError(error));
-        site.cluster.nodes().forEach(SimNode::start);
-        site.cluster.awaitHealthy();
-        world.sleep(7000);
-      }
+      site.restartWithClockError(MONTH_MILLIS);
+      site.restartWithClockError(0);
     }
 
     void tag(String branch, long stamp) {

@@ -10,13 +10,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.RunStatus.State;
-import org.branchgraph.api.SplitRequest;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -85,13 +82,7 @@ class ChunkSetsTest {
         pair -> {
           Pair.Export base = pair.export(0, 0, "main");
           pair.apply(base.chunks());
-          long middle = Keys.firstPosition(pair.target.branch("origin/main").id()) + (1L << 31);
-          int shard =
-              pair.target.cluster.shardOf(pair.target.branch("origin/main"), "root").getId();
-          pair.target.client.call(
-              ClusterGrpc.getSplitShardMethod(),
-              SplitRequest.newBuilder().setShard(shard).setAt(middle).build());
-          pair.target.cluster.awaitHealthy();
+          pair.splitMirrorOfMain();
           pair.source.populate("main", "ghost", 20);
           List<ByteString> abandoned = pair.export(base.stamp(), 5, "main").chunks();
           assertThat(pair.apply(abandoned.subList(1, abandoned.size())))

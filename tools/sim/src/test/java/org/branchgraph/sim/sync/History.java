@@ -82,8 +82,16 @@ final class History {
   }
 
   void sync(String branch, History to, String as) {
+    sync(pump(), branch, to, as);
+  }
+
+  void takeOver(String branch, History to, String as) {
+    sync(new Pump(site.client.remote(), site.workers, true), branch, to, as);
+  }
+
+  private void sync(Pump pump, String branch, History to, String as) {
     steps.add("sync " + branch + " as " + as);
-    pump().sync(to.site.client.remote(), as, List.of(branch), 0, moved -> {});
+    pump.sync(to.site.client.remote(), as, List.of(branch), 0, moved -> {});
     to.heads.put(as + "/" + branch, head(branch));
   }
 

@@ -9,8 +9,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
@@ -79,6 +82,15 @@ final class Pair {
     Set<Run> runs = new LinkedHashSet<>();
     chunks.forEach(chunk -> runs.add(partner.apply(List.of(chunk)).getFirst().getRun()));
     return partner.settle(List.copyOf(runs)).stream().map(RunStatus::getState).toList();
+  }
+
+  void splitMirrorOfMain() {
+    long middle = Keys.firstPosition(target.branch("origin/main").id()) + (1L << 31);
+    int shard = target.cluster.shardOf(target.branch("origin/main"), "root").getId();
+    target.client.call(
+        ClusterGrpc.getSplitShardMethod(),
+        SplitRequest.newBuilder().setShard(shard).setAt(middle).build());
+    target.cluster.awaitHealthy();
   }
 
   void assertMirrored(String... names) {

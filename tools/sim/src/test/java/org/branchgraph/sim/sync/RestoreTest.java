@@ -183,6 +183,7 @@ class RestoreTest {
           lab.fork("basin/main", "late");
 
           History restored = home.restored("restored");
+          restored.takeOver("main", lab, "basin");
           for (int round = 0; round < 2; round++) {
             restored.editAtRandom("main");
             restored.sync("main", lab, "basin");

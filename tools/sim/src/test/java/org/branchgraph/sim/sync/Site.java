@@ -3,25 +3,33 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.ForgetPartnerRequest;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.ListPartnersRequest;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.RestoreResult;
+import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.pump.Workers;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
@@ -61,6 +69,14 @@ final class Site {
     return client.branches().stream().map(BranchInfo::getName).toList();
   }
 
+  /** All but mirrors. */
+  List<String> ownBranchNames() {
+    return client.branches().stream()
+        .filter(each -> !each.getMirror())
+        .map(BranchInfo::getName)
+        .toList();
+  }
+
   /** Read through a transaction, so with none of the code under test. */
   Graph graph(String name) {
     return branch(name).read(Site::graph);
@@ -81,7 +97,49 @@ final class Site {
   }
 
   String digest(String name) {
-    return inspector.digests(List.of(name), 0).get(name).digest();
+    return digest(name, 0);
+  }
+
+  String digest(String name, long stamp) {
+    return inspector.digests(List.of(name), stamp).get(name).digest();
+  }
+
+  void tag(String branch, String name, long stamp) {
+    client.call(
+        BranchesGrpc.getCreateTagMethod(),
+        Tag.newBuilder().setBranch(branch).setName(name).setStamp(stamp).build());
+  }
+
+  void forgetPartners() {
+    var all = ListPartnersRequest.getDefaultInstance();
+    for (var partner : client.call(SyncSourceGrpc.getListPartnersMethod(), all).getPartnersList()) {
+      client.call(
+          SyncSourceGrpc.getForgetPartnerMethod(),
+          ForgetPartnerRequest.newBuilder().setId(partner.getId()).build());
+    }
+  }
+
+  void restartWithClockError(long millis) {
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(node -> node.host().setClockError(millis));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitHealthy();
+    world.sleep(7000);
+  }
+
+  /** A new cluster, from a full backup of this one. */
+  Site restoredAs(String name) {
+    Site heir = new Site(world, cluster.spec().named(name));
+    restoreInto(heir);
+    return heir;
+  }
+
+  void restoreInto(Site heir) {
+    List<ByteString> chunks = new ArrayList<>();
+    Pump.Backup backup =
+        new Pump(client.remote(), workers)
+            .backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()));
+    assertThat(heir.restore(chunks, List.of(backup.manifest())).getLostTagsList()).isEmpty();
   }
 
   void assertSound() {

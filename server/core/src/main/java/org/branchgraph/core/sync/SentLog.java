@@ -1,0 +1,98 @@
+package org.branchgraph.core.sync;
+
+import com.google.common.base.Suppliers;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Retained;
+
+/**
+ * The stamps that this cluster has sent. If its folders were put back from a copy, a partner may
+ * hold others. They can be read here too, but show another graph, so nothing may be built on them.
+ */
+final class SentLog {
+  /** Keyed by the plan's stamp. */
+  private static final Table<Sending> TABLE = new Table<>("sent", Sending.parser());
+
+  private static final int PLANS_KEPT = 128;
+
+  private final CatalogView catalog;
+  private final Retained retained;
+  private final Supplier<Set<Long>> stops;
+
+  /** Every plan with a later stamp is on record. */
+  private final long completeAfter;
+
+  SentLog(CatalogView catalog) {
+    this.catalog = catalog;
+    retained = new Retained(catalog);
+    SortedMap<String, Sending> plans = catalog.rows(TABLE, "");
+    stops =
+        Suppliers.memoize(
+            () ->
+                plans.values().stream()
+                    .flatMap(plan -> plan.getStopsList().stream())
+                    .collect(Collectors.toSet()));
+    // The record began with the same data format as remains did.
+    long upgradedAt = Figure.REMAINS_SINCE.in(catalog);
+    completeAfter =
+        Math.max(
+            upgradedAt == 0 ? Long.MAX_VALUE : upgradedAt,
+            plans.size() < PLANS_KEPT ? 0 : HexFormat.fromHexDigitsToLong(plans.firstKey()));
+  }
+
+  static void add(Catalog.Update update, long stamp, SyncPlan plan) {
+    Sending same = update.get(TABLE, key(stamp));
+    Sending.Builder sending = same == null ? Sending.newBuilder() : same.toBuilder();
+    Set<Long> stops = new TreeSet<>(Set.of(stamp));
+    plan.getWavesList().stream()
+        .flatMap(wave -> wave.getRunsList().stream())
+        .forEach(run -> stops.addAll(run.getRun().getStopsList()));
+    plan.getGoalsList().forEach(goal -> sending.addBranches(goal.getSnapshot().getBranch()));
+    List.copyOf(update.unguarded().rows(TABLE, "").keySet()).reversed().stream()
+        .skip(PLANS_KEPT)
+        .forEach(old -> update.remove(TABLE, old));
+    update.put(TABLE, key(stamp), sending.addAllStops(stops).build());
+  }
+
+  /** The stamp of the last plan; 0 for none. */
+  static long newest(CatalogView catalog) {
+    SortedMap<String, Sending> plans = catalog.rows(TABLE, "");
+    return plans.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(plans.lastKey());
+  }
+
+  /** Whether a partner's copy of the branch at this stamp is known to be what this cluster has. */
+  boolean vouchesFor(Branch branch, long stamp) {
+    return branch.getMirror()
+        || (!denies(stamp) && (stops.get().contains(stamp) || retained.isPinned(branch, stamp)));
+  }
+
+  /** Whether the plan with this stamp is known to have sent the branch. */
+  boolean sent(Branch branch, long stamp) {
+    Sending plan = catalog.get(TABLE, key(stamp));
+    return branch.getMirror()
+        || (plan == null
+            ? SyncPins.holdAsLastStop(catalog, branch, stamp)
+            : plan.getBranchesList().contains(branch.getId()));
+  }
+
+  /** Whether what was sent at this stamp is of a history that has been given up. */
+  boolean denies(long stamp) {
+    return (stamp > completeAfter && !stops.get().contains(stamp))
+        || LostCommits.mayBeIn(catalog, stamp);
+  }
+
+  private static String key(long stamp) {
+    return HexFormat.of().toHexDigits(stamp);
+  }
+}

@@ -1,0 +1,200 @@
+package org.branchgraph.sim.sync;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.sync.History.play;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
+import org.junit.jupiter.api.Test;
+
+/** The snapshots that a restore or a mirror must keep, and those that it must not make up. */
+class RestoredPastTest {
+  @Test
+  void pastThatWasNotRestoredIsExpiredThroughAnyFork() {
+    Pair.play(
+        2,
+        pair -> {
+          Site home = pair.source;
+          long tagged = home.populate("main", "r", 2);
+          Graph atTag = home.graph("main");
+          home.tag("main", "surveyed", tagged);
+          long untagged = home.remove("main", "r0");
+          home.populate("main", "later", 1);
+          Site heir = pair.target;
+          home.restoreInto(heir);
+          heir.branch("main").fork("study").fork("variant");
+
+          for (String name : List.of("main", "study", "variant")) {
+            assertThat(ClientError.codeOf(() -> heir.branch(name).at(untagged).get("r1")))
+                .isEqualTo(ErrorCode.EXPIRED);
+            assertThat(ClientError.codeOf(() -> heir.branch(name).forkAt("rescue", untagged)))
+                .isEqualTo(ErrorCode.EXPIRED);
+            assertThat(Site.graph(heir.branch(name).at(tagged))).isEqualTo(atTag);
+          }
+        });
+  }
+
+  @Test
+  void tagOnAForkAtAnEarlierStampOfItsMirrorOutlastsRetentionAndIsBackedUp() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRetention(5000),
+        pair -> {
+          Site lab = pair.target;
+          pair.source.populate("main", "r", 3);
+          Graph first = pair.source.graph("main");
+          pair.sync(0, "main");
+          long stamp = pair.partner.holdings().getBranches(0).getPublished(0);
+          pair.source.remove("main", "r0");
+          pair.sync(0, "main");
+          lab.branch("origin/main").fork("study");
+          lab.tag("study", "first", stamp);
+          for (String id : List.of("r1", "r2")) {
+            lab.age();
+            pair.source.remove("main", id);
+            pair.sync(0, "main");
+          }
+
+          for (Site site : List.of(lab, lab.restoredAs("heir"))) {
+            assertThat(Site.graph(site.branch("study").at(stamp))).isEqualTo(first);
+            assertThat(site.digest("study", stamp)).isEqualTo(lab.digest("study", stamp));
+          }
+        });
+  }
+
+  @Test
+  void studyThatMergedASinceDeletedScenarioMergesHomeAfterARestore() {
+    play(
+        2,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.set("wet", "r0", 7);
+          home.sync("main", lab, "basin");
+          home.sync("wet", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.merge("basin/wet", "study");
+          home.set("wet", "r0", 8);
+          home.merge("wet", "main");
+          home.delete("wet");
+          home.backUp();
+
+          History restored = home.restored("restored");
+          lab.set("study", "gauge", 1);
+          lab.sync("study", restored, "lab");
+          restored.merge("lab/study", "main");
+        });
+  }
+
+  @Test
+  void studyThatMergedAnExportMergesHomeAfterARestore() {
+    play(
+        2,
+        home -> {
+          History lab = home.another("lab");
+          long first = home.syncByFiles("main", 0, lab, "basin");
+          lab.fork("basin/main", "study");
+          home.set("main", "r0", 7);
+          home.syncByFiles("main", first, lab, "basin");
+          lab.merge("basin/main", "study");
+          for (int night = 8; night < 14; night++) {
+            home.set("main", "r0", night);
+            home.backUp();
+          }
+
+          History restored = home.restored("restored");
+          lab.set("study", "gauge", 1);
+          lab.syncByFiles("study", 0, restored, "lab");
+          restored.merge("lab/study", "main");
+        });
+  }
+
+  @Test
+  void commitThatRacesARestoreIsRefusedOrRefusesIt() {
+    Pair.play(
+        40,
+        pair -> {
+          pair.source.populate("main", "r", 2);
+          Site heir = pair.target;
+          List<ByteString> chunks = new ArrayList<>();
+          Pump.Backup backup =
+              pair.pump.backup(List.of("*"), 0, moved -> {}, (wave, c) -> chunks.add(c.bytes()));
+          pair.apply(chunks);
+          SimTransaction tx = heir.branch("main").strong();
+          tx.create("reading", "Gauge", Map.of());
+          tx.link("root", "contains", "reading");
+
+          var restoring =
+              pair.world.lane().spawn(() -> isRestored(pair, List.of(backup.manifest())));
+          pair.world.sleep(pair.world.random().nextLong(30));
+          ErrorCode refusal = ClientError.codeOf(tx::commit);
+          boolean restored = restoring.await();
+
+          assertThat(refusal).isEqualTo(restored ? ErrorCode.NOT_FOUND : null);
+          assertThat(heir.graph("main").live()).contains(restored ? "r0" : "reading");
+          heir.populate("main", "after", 1);
+        });
+  }
+
+  @Test
+  void restoreWhoseNodeDiesLeavesAMainThatTakesCommits() {
+    Pair.play(
+        12,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.populate("main", "r", 2);
+          pair.apply(pair.export(0, 0, "main").chunks());
+          SimNode node = pair.target.cluster.node(0);
+          Gateway gateway = node.gateway();
+          var restoring = pair.world.lane().spawn(() -> isRestored(pair, List.of()));
+          long epoch = requireNonNull(gateway.catalog().view().branchNamed("main")).getEpoch();
+          while (requireNonNull(gateway.catalog().view().branchNamed("main")).getEpoch() == epoch) {
+            pair.world.sleep(1);
+          }
+          node.crash();
+          pair.world.sleep(200_000);
+          assertThat(restoring.await()).isFalse();
+          node.start();
+          pair.world.sleep(130_000);
+
+          pair.target.populate("main", "after", 1);
+          assertThat(pair.target.graph("main").live()).contains("after0");
+        });
+  }
+
+  @Test
+  void restoredClusterStillForksOnceTheShardOfItsFirstMainIsGone() {
+    play(
+        1,
+        home -> {
+          home.backUp();
+          History restored = home.restored("restored");
+          restored.age();
+          assertThat(restored.storedBranches()).isOne();
+          home.site.world.sleep(60_000);
+          assertThat(restored.catalog().shards())
+              .noneMatch(shard -> shard.getFrom() <= Keys.firstPosition(Charter.MAIN_ID));
+
+          restored.fork("main", "wet");
+          assertThat(restored.stored("wet")).isEqualTo(home.stored("main"));
+        });
+  }
+
+  private static boolean isRestored(Pair pair, List<Manifest> manifests) {
+    return ClientError.codeOf(() -> pair.partner.restore(manifests)) == null;
+  }
+}

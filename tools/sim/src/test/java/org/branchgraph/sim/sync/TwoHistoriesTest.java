@@ -1,0 +1,177 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.model.Graph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source that was put back in time, and a mirror that has what the source lost. */
+class TwoHistoriesTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MILLIS})
+  void sourceFromAColdCopyReplacesItsMirrorOnlyWhenTold(long lostClockError) {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          pair.sync(0, "main");
+          Runnable putBack = coldCopy(home);
+          home.restartWithClockError(lostClockError);
+          home.remove("main", "r1");
+          home.populate("main", "junk", 1);
+          pair.sync(0, "main");
+          Graph lost = pair.target.graph("origin/main");
+          long lostStamp = pair.partner.holdings().getBranches(0).getPublishedList().getLast();
+          putBack.run();
+          // The usual client has seen later stamps.
+          home.cluster.client().branch("main").write(tx -> tx.set("r0", Map.of("flow", 7)));
+
+          assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+          assertThat(pair.target.graph("origin/main")).isEqualTo(lost);
+          send(home, pair, false, true);
+          pair.assertMirrored("main");
+          home.branch("main").forkAt("wet", lostStamp);
+          home.remove("main", "r2");
+          pair.sync(0, "main", "wet");
+          pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @Test
+  void sourceFromAColdCopyExportsNothingSinceAStampThatItNeverSent() {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          Runnable putBack = coldCopy(pair.source);
+          pair.source.remove("main", "r1");
+          Pair.Export lost = pair.export(0, 0, "main");
+          pair.apply(lost.chunks());
+          putBack.run();
+
+          assertThatThrownBy(() -> pair.export(lost.stamp(), 0, "main"))
+              .hasMessageContaining("without --since");
+          assertThat(pair.apply(pair.export(0, 0, "main").chunks())).isEmpty();
+          pair.assertMirrored("main");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredClusterReplacesAMirrorThatIsAheadOnlyWhenTold(boolean byFiles) {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Site heir = home.restoredAs("heir");
+          home.restartWithClockError(HOUR_MILLIS);
+          home.populate("main", "later", 1);
+          pair.sync(0, "main");
+          heir.remove("main", "r0");
+
+          assertThatThrownBy(() -> send(heir, pair, byFiles, false))
+              .hasMessageContaining("--take-over");
+          home.populate("main", "still", 1);
+          pair.sync(0, "main");
+          pair.assertMirrored("main");
+          send(heir, pair, byFiles, true);
+          assertThat(pair.target.graph("origin/main")).isEqualTo(heir.graph("main"));
+        });
+  }
+
+  @Test
+  void restoredClusterTakesOverAMirrorThatHasNothingItLacks() {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          pair.sync(0, "main");
+          Site heir = pair.source.restoredAs("heir").restoredAs("second");
+          heir.remove("main", "r0");
+
+          send(heir, pair, false, false);
+          assertThat(pair.target.graph("origin/main")).isEqualTo(heir.graph("main"));
+        });
+  }
+
+  @Test
+  void commitsThatARevivalGaveUpStayInNoLaterBackupOrSync() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          int shard = home.cluster.shardOf(home.branch("main"), "root").getId();
+          List<SimNode> lost = new ArrayList<>(home.cluster.nodes());
+          SimNode leader = home.cluster.leaderOf(shard);
+          SimNode survivor = lost.remove(lost.getFirst() == leader ? 1 : 0);
+          pair.world.sleep(3000);
+          home.cluster.replication().hold(shard, survivor.address());
+          home.branch("main").write(tx -> tx.set("root", Map.of("lost", true)));
+          pair.sync(0, "main");
+          long since =
+              pair.pump.backup(List.of("*"), 0, m -> {}, (w, c) -> {}).manifest().getStamp();
+          pair.world.sleep(3000);
+          lost.forEach(SimNode::crash);
+          home.cluster.replication().releaseAll();
+          pair.world.sleep(10_000);
+          ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
+          lost.forEach(node -> revive.addLost(node.name()));
+          home.cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+          pair.world.sleep(15_000);
+          assertThat(home.digest("main")).isNotEqualTo(pair.target.digest("origin/main"));
+
+          Pump.Backup next = pair.pump.backup(List.of("*"), since, m -> {}, (w, c) -> {});
+          assertThat(next.manifest().getSince()).isZero();
+          assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+          send(home, pair, false, true);
+          pair.assertMirrored("main");
+        });
+  }
+
+  private static void send(Site from, Pair pair, boolean byFiles, boolean takeOver) {
+    Pump pump = new Pump(from.client.remote(), from.workers, takeOver);
+    if (byFiles) {
+      List<ByteString> chunks = new ArrayList<>();
+      pump.export(List.of("main"), 0, 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()));
+      assertThat(pair.apply(chunks)).isEmpty();
+    } else {
+      pump.sync(pair.target.client.remote(), "", List.of("main"), 0, moved -> {});
+    }
+  }
+
+  /** Returns what puts the copy back, and starts the cluster on a right clock. */
+  private static Runnable coldCopy(Site site) {
+    SimNode node = site.cluster.node(0);
+    node.crash();
+    Runnable putBack = node.host().backUp();
+    site.restartWithClockError(0);
+    return () -> {
+      node.crash();
+      putBack.run();
+      site.cluster.replication().forgetHistory();
+      site.restartWithClockError(0);
+    };
+  }
+}
