@@ -1,0 +1,152 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.Tag;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Two clusters work, sync and back up at random. Each chain restores to what its cluster was. */
+class RoundTripTest {
+  /** The files of a backup and of those that it goes on from, and what they must restore to. */
+  private record Chain(
+      List<Manifest> manifests,
+      List<ByteString> chunks,
+      Map<String, String> snapshots,
+      Map<String, String> merges) {}
+
+  @Test
+  void everyChainRestoresToTheSameSnapshotsAndMerges() {
+    Seeds.run(
+        24,
+        world -> {
+          List<String> steps = new ArrayList<>();
+          assertThatCode(() -> play(world, steps)).as(steps::toString).doesNotThrowAnyException();
+        });
+  }
+
+  private static void play(World world, List<String> steps) {
+    List<Operator> both =
+        List.of(new Operator(world, "home", steps), new Operator(world, "lab", steps));
+    List<List<Chain>> chains = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int step = 0; step < 100; step++) {
+      int side = world.random().nextInt(2);
+      if (world.chance(0.1)) {
+        backUp(both.get(side), chains.get(side));
+      } else {
+        both.get(side).takeRandomStep(both.get(1 - side));
+      }
+    }
+    for (int side = 0; side < 2; side++) {
+      Operator operator = both.get(side);
+      Chain last = backUp(operator, chains.get(side));
+      Site heir = restore(operator, last, "last" + side);
+      Site partner = both.get(1 - side).site;
+      Map<String, String> studies = snapshots(partner, 0);
+      Map<String, String> inHeir = studiesMerged(partner, heir);
+      Map<String, String> inOriginal = studiesMerged(partner, operator.site);
+      // Unless a collector has changed one side meanwhile.
+      if (studies.equals(snapshots(partner, 0))
+          && last.snapshots().equals(snapshots(operator.site, 0))) {
+        assertThat(inHeir).containsAllEntriesOf(inOriginal);
+      }
+      restore(operator, world.pick(chains.get(side)), "any" + side);
+      operator.site.assertSound();
+    }
+  }
+
+  private static Chain backUp(Operator operator, List<Chain> earlier) {
+    Site site = operator.site;
+    World world = site.world;
+    Chain before =
+        earlier.isEmpty() || world.chance(0.1)
+            ? null
+            : world.chance(0.2) ? world.pick(earlier) : earlier.getLast();
+    long since = before == null ? 0 : before.manifests().getLast().getStamp();
+    Pump pump = new Pump(site.client.remote(), site.workers);
+    if (world.chance(0.2)) {
+      assertThatThrownBy(
+              () -> pump.backup(List.of("*"), since, Operator.dyingAfter(1), (w, c) -> {}))
+          .hasMessage("the command died");
+    }
+    List<ByteString> chunks = new ArrayList<>(before == null ? List.of() : before.chunks());
+    List<Manifest> manifests = new ArrayList<>(before == null ? List.of() : before.manifests());
+    manifests.add(
+        pump.backup(List.of("*"), since, m -> {}, (w, c) -> chunks.add(c.bytes())).manifest());
+    long stamp = manifests.getLast().getStamp();
+    operator.note("back up since %s at %s".formatted(since, stamp), "");
+    Map<String, String> snapshots = snapshots(site, stamp);
+    Map<String, String> merges = merges(site, site.ownBranchNames());
+    boolean swept = !snapshots.equals(snapshots(site, 0));
+    earlier.add(new Chain(manifests, chunks, snapshots, swept ? Map.of() : merges));
+    return earlier.getLast();
+  }
+
+  private static Site restore(Operator operator, Chain chain, String name) {
+    operator.note("restore " + chain.manifests().getLast().getStamp(), "");
+    Site heir = new Site(operator.site.world, operator.site.cluster.spec().named(name));
+    assertThat(heir.restore(chain.chunks(), chain.manifests()).getLostTagsList()).isEmpty();
+    assertThat(snapshots(heir, 0)).isEqualTo(chain.snapshots());
+    assertThat(merges(heir, heir.ownBranchNames())).containsAllEntriesOf(chain.merges());
+    heir.assertSound();
+    return heir;
+  }
+
+  /** The digests of each branch, of its fork point and of its tags. */
+  private static Map<String, String> snapshots(Site site, long stamp) {
+    Map<String, String> digests = new TreeMap<>();
+    for (String name : site.ownBranchNames()) {
+      digests.put(name, site.digest(name, stamp));
+      BranchInfo info = site.branch(name).info();
+      if (info.getForkedAt() != 0) {
+        digests.put(
+            name + " forked at " + info.getForkedAt(), site.digest(name, info.getForkedAt()));
+      }
+      BranchName branch = BranchName.newBuilder().setName(name).build();
+      for (Tag tag : site.client.call(BranchesGrpc.getListTagsMethod(), branch).getTagsList()) {
+        digests.put(name + "@" + tag.getName() + tag.getStamp(), site.digest(name, tag.getStamp()));
+      }
+    }
+    return digests;
+  }
+
+  private static Map<String, String> studiesMerged(Site partner, Site home) {
+    new Pump(partner.client.remote(), partner.workers)
+        .sync(home.client.remote(), "back", List.of("*"), 0, moved -> {});
+    return merges(home, partner.ownBranchNames().stream().map(name -> "back/" + name).toList());
+  }
+
+  /** What each merge of a source into one of the cluster's own branches would do, if possible. */
+  private static Map<String, String> merges(Site site, List<String> sources) {
+    Map<String, String> results = new TreeMap<>();
+    for (String source : sources) {
+      for (String target : site.ownBranchNames()) {
+        var request = History.request(source, target).setDryRun(true).setPrefer(Side.SOURCE);
+        ClientError.codeOf(
+            () ->
+                results.put(
+                    "%.10s into %.10s".formatted(source, target),
+                    History.send(site, request).toBuilder()
+                        .clearStamp()
+                        .toString()
+                        .replace('\n', ' ')));
+      }
+    }
+    return results;
+  }
+}
