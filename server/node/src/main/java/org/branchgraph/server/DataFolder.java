@@ -26,8 +26,10 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.branchgraph.raft.DamagedLogException;
 import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.raft.wal.FileSeal;
+import org.branchgraph.storage.RocksStore;
 
 /**
  * A node's folder, held by one process at a time.
@@ -35,6 +37,8 @@ import org.branchgraph.raft.wal.FileSeal;
  * <pre>
  * lock              locked while a node runs
  * node.properties   the format, and the address of the node that the data belongs to
+ * stopping          present from a signal to stop until the next start
+ * data/id           tells this data from any that the folder held before
  * data/store/       the store
  * data/log/         the replicated logs
  * data/distrusted   present once the data has proved damaged or out of date
@@ -85,6 +89,7 @@ final class DataFolder implements AutoCloseable {
         folder.describe(address);
       }
       folder.prepareData();
+      Files.deleteIfExists(folder.stoppingMark());
       return folder;
     } catch (IOException e) {
       folder.close();
@@ -98,6 +103,33 @@ final class DataFolder implements AutoCloseable {
 
   Path log() {
     return data().resolve("log");
+  }
+
+  String dataId() throws IOException {
+    Path file = data().resolve("id");
+    if (!Files.exists(file)) {
+      Files.writeString(file, UUID.randomUUID().toString(), CREATE, WRITE, SYNC);
+      Disk.syncFolder(data());
+    }
+    return new String(Files.readAllBytes(file), UTF_8);
+  }
+
+  /** Neither half may be made anew beside the other. The log's folder gets its first file first. */
+  void requireStoreAndLog() throws IOException {
+    boolean hasStore = RocksStore.holdsData(store());
+    try (Stream<Path> files = Files.list(log())) {
+      List<String> names = files.map(file -> file.getFileName().toString()).toList();
+      if (hasStore && names.isEmpty()) {
+        throw new DamagedLogException(log() + " is empty, though the store has data");
+      } else if (!hasStore && names.stream().anyMatch(name -> name.endsWith(".wal"))) {
+        throw new DamagedLogException(store() + " has no data, though the log has");
+      }
+    }
+  }
+
+  /** Tells whoever would start this node that its process is about to end. */
+  void noteStopping() throws IOException {
+    Files.write(stoppingMark(), new byte[0]);
   }
 
   Path scratch() {
@@ -287,6 +319,10 @@ final class DataFolder implements AutoCloseable {
 
   private Path data() {
     return dir.resolve("data");
+  }
+
+  private Path stoppingMark() {
+    return dir.resolve("stopping");
   }
 
   private Path rebuiltStore() {

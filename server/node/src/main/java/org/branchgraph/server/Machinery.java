@@ -2,19 +2,24 @@ package org.branchgraph.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Host;
+import org.branchgraph.core.node.Node;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.raft.Wires;
+import org.branchgraph.raft.wal.LocalFolder;
 import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Certificates;
 import org.branchgraph.transport.Descriptors;
 import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** The threads, sockets and files that one node runs on. */
 record Machinery(
@@ -30,6 +35,7 @@ record Machinery(
       Address address,
       Certificates certificates,
       DataFolder folder,
+      @Nullable Path tally,
       int laneCount,
       long storeBytes,
       RaftReplication.Alarms alarms)
@@ -49,11 +55,20 @@ record Machinery(
             transport.network(Traffic.LOG),
             transport.network(Traffic.PULSE),
             transport.network(Traffic.BULK));
-    var replication = new RaftReplication(folder.log(), wires, store, alarms);
+    var replication =
+        new RaftReplication(
+            new LocalFolder(folder.log(), tally, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(transport, store, replication, lanes, heap);
   }
 
-  Host host() {
+  /** Makes the node, whose peers are accepted from now on. */
+  Node newNode(NodeSettings settings) {
+    Node node = new Node(host(), settings);
+    transport.open(node::clusterId);
+    return node;
+  }
+
+  private Host host() {
     return new Host(
         transport.network(),
         lanes.all(),

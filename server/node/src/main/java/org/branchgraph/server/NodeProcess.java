@@ -39,6 +39,7 @@ public final class NodeProcess {
   private final Node node;
   private final GrpcServer clients;
   private final DiskCare diskCare;
+  private final MachineNotes notes;
 
   /** Starts the node, and returns once it listens. It serves when it has found its cluster. */
   public static void start(ServerSettings settings) throws IOException {
@@ -70,6 +71,8 @@ public final class NodeProcess {
       throws IOException {
     this.settings = settings;
     Address address = settings.address();
+    folder.requireStoreAndLog();
+    notes = new MachineNotes(settings.notesDir(), settings.credentials(), address.forPeers());
     NodeSettings nodeSettings = nodeSettings(folder);
 
     NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
@@ -78,10 +81,16 @@ public final class NodeProcess {
     }
     Machinery machinery =
         Machinery.open(
-            address, certificates, folder, settings.lanes(), settings.storeBytes(), emergencies);
+            address,
+            certificates,
+            folder,
+            notes.tallyOf(folder),
+            settings.lanes(),
+            settings.storeBytes(),
+            emergencies);
     store = machinery.store();
     lanes = machinery.lanes();
-    node = new Node(machinery.host(), nodeSettings);
+    node = machinery.newNode(nodeSettings);
     node.warmUpWith(new Rehearsal(folder, !address.isLoopback()));
 
     diskCare = new DiskCare(folder, store, emergencies);
@@ -101,7 +110,9 @@ public final class NodeProcess {
 
   private NodeSettings nodeSettings(DataFolder folder) throws IOException {
     // A node that has lost its data must not take the silence of its old peers for a new cluster.
-    int founders = folder.hasSetDataAside() ? 0 : settings.founders();
+    boolean mayFound =
+        settings.founders() > 0 && !folder.hasSetDataAside() && notes.allowFounding();
+    int founders = mayFound ? settings.founders() : 0;
     boolean founds = founders > 0 && settings.address().equals(settings.seeds().getFirst());
     MemoryBudget memory = MemoryBudget.ofThisProcess();
     return new NodeSettings(
@@ -144,10 +155,11 @@ public final class NodeProcess {
         settings.address().forClients(),
         settings.lanes(),
         settings.dir());
-    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(folder), "stop"));
     var unused =
         node.start()
             .thenRun(() -> noteReplicas(folder))
+            .thenRun(notes::noteMembership)
             .thenRun(diskCare::start)
             .whenComplete(
                 (ready, error) -> {
@@ -168,9 +180,14 @@ public final class NodeProcess {
     }
   }
 
-  private void stop() {
+  private void stop(DataFolder folder) {
     LOG.info("Stopping: finishing transactions and handing over leadership");
     clients.setServing(false);
+    try {
+      folder.noteStopping();
+    } catch (IOException e) {
+      LOG.warn("Cannot note that this node is stopping: {}", e.toString());
+    }
     try {
       node.drain(SECONDS.toMillis(TRANSACTIONS_SECONDS_MAX)).get(DRAIN_SECONDS_MAX, SECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException e) {

@@ -99,7 +99,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
       String name, Address address, String seed, Certificates certificates) throws IOException {
     DataFolder folder = DataFolder.open(dir.resolve(name), address.forPeers());
     parts.register(folder::close);
-    Machinery machinery = Machinery.open(address, certificates, folder, LANES, STORE_BYTES, this);
+    Machinery machinery =
+        Machinery.open(address, certificates, folder, null, LANES, STORE_BYTES, this);
     var settings =
         new NodeSettings(
             name,
@@ -112,7 +113,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             token,
             CACHE_BYTES,
             CACHE_BYTES);
-    Node node = new Node(machinery.host(), settings);
+    Node node = machinery.newNode(settings);
     var clients =
         new GrpcServer(
             new InetSocketAddress(HOST, 0),

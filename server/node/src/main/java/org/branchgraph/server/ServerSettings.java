@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run a node process.
  *
+ * @param notesDir for what the node notes outside the volume of its folder
  * @param credentials this host's folder of {@link Credentials}
  * @param founders how many nodes a new cluster starts with; 0 only ever joins one
  * @param rules count only when the cluster is founded
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerSettings(
     Path dir,
+    Path notesDir,
     Path credentials,
     Address address,
     List<Address> seeds,

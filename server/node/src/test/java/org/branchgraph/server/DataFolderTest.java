@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
   private static final String ADDRESS = "127.0.0.1:7401";
@@ -47,6 +49,17 @@ class DataFolderTest {
     Files.writeString(dir.resolve("thesis.txt"), "");
     assertThatIOException().isThrownBy(() -> DataFolder.open(dir, ADDRESS));
     assertThat(dir.toFile().list()).containsExactly("thesis.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store/000009.sst", "log/0000000001.wal"})
+  void halfOfTheDataIsDamage(String left) throws IOException {
+    try (DataFolder folder = DataFolder.open(dir, ADDRESS)) {
+      folder.requireStoreAndLog();
+      Files.createFile(dir.resolve("data").resolve(left));
+
+      assertThatIOException().isThrownBy(folder::requireStoreAndLog).matches(Emergencies::isDamage);
+    }
   }
 
   @Test

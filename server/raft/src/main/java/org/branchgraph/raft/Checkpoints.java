@@ -61,6 +61,7 @@ public final class Checkpoints {
   private final Host host;
   private final Wal wal;
   private final Policy policy;
+  private final Ledger own;
   private final Collection<EntryLog> logs;
   private final Collection<Driver> drivers;
   private final Lane lane;
@@ -71,26 +72,47 @@ public final class Checkpoints {
   private final Set<Integer> uploading = ConcurrentHashMap.newKeySet();
   private long recordsAtRound;
   private long nanosAtRound;
+  private boolean sparse;
 
   Checkpoints(
-      Host host, Policy policy, Collection<EntryLog> logs, Collection<Driver> drivers, Lane lane) {
+      Host host,
+      Policy policy,
+      Ledger own,
+      Collection<EntryLog> logs,
+      Collection<Driver> drivers,
+      Lane lane) {
     this.host = host;
     this.policy = policy;
+    this.own = own;
     this.logs = logs;
     this.drivers = drivers;
     this.lane = lane;
     wal = host.wal();
+    sparse = wal.wasSparse();
     heads.add(wal.tailSegment());
     nanosAtRound = lane.nanos();
   }
 
   /** Waits. */
   void runIfDue() {
+    if (sparse) {
+      sparse = false;
+      host.workers().start(lane, this::leaveRecoveredSegments).await();
+      heads.clear();
+      heads.add(wal.tailSegment());
+    }
     if (wal.headSegment() - heads.getFirst() >= policy.segments()
         || wal.appendedRecords() - recordsAtRound >= policy.records()
         || lane.nanos() - nanosAtRound >= policy.period().toNanos()) {
       run();
     }
+  }
+
+  /** Each start begins a segment, so a node that keeps restarting would fill its disk. */
+  private void leaveRecoveredSegments() throws IOException {
+    int head = wal.headSegment();
+    logs.forEach(log -> log.moveOutOfSegmentsBefore(head));
+    release();
   }
 
   private void run() {
@@ -136,7 +158,7 @@ public final class Checkpoints {
    */
   private void release() throws IOException {
     int keepFrom = wal.headSegment();
-    long restated = 0;
+
     for (EntryLog log : logs) {
       int oldestAllowed =
           uploading.contains(log.ledger().group())
@@ -146,9 +168,10 @@ public final class Checkpoints {
         log.moveOutOfSegmentsBefore(heads.getFirst());
       }
       keepFrom = log.oldestSegment(keepFrom);
-      restated = log.ledger().restate();
+      log.ledger().restate();
     }
-    wal.sync(restated);
+    int first = keepFrom;
+    wal.sync(own.update(state -> state.setFirstSegment(first)).position());
     wal.releaseBefore(keepFrom);
   }
 

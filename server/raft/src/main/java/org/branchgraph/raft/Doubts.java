@@ -15,7 +15,10 @@ final class Doubts {
 
   private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
 
-  void raise(Set<Integer> groups) {
+  private volatile boolean certain;
+
+  void raise(Set<Integer> groups, boolean writesAreLost) {
+    certain = writesAreLost;
     LOG.warn(
         "Each replica waits for enough peers to rule out that this folder is old. If they are gone"
             + " for good and the folder is current, delete data/log/seal-* and start again");
@@ -24,6 +27,11 @@ final class Doubts {
 
   void add(int group) {
     doubted.add(group);
+  }
+
+  /** Whether the folder is known to be old, and not just suspected. */
+  boolean areCertain() {
+    return certain;
   }
 
   boolean include(int group) {

@@ -13,7 +13,11 @@ import org.branchgraph.raft.format.Packet;
 
 /** Hands what arrives from the peers to the lanes of the members that it is for. */
 record Inbox(
-    Map<Integer, GroupMember> members, Collection<Driver> drivers, Network pulse, Alarm alarm)
+    Map<Integer, GroupMember> members,
+    Map<Integer, EntryLog> logs,
+    Collection<Driver> drivers,
+    Network pulse,
+    Alarm alarm)
     implements Network.Listener {
   @Override
   public void received(String node, byte[] frame) {
@@ -26,18 +30,25 @@ record Inbox(
             .computeIfAbsent(member.driver(), unused -> new ArrayList<>())
             .add(() -> member.receive(node, envelope));
       } else if (envelope.hasGreeting()) {
-        absences
-            .addEnvelopesBuilder()
-            .setGroup(envelope.getGroup())
-            .setFrom(envelope.getTo())
-            .setTo(envelope.getFrom())
-            .setAbsent(Signal.getDefaultInstance());
+        absences.addEnvelopes(absenceFor(envelope));
       }
     }
     deliveries.forEach((driver, tasks) -> driver.execute(() -> tasks.forEach(Runnable::run)));
     if (absences.getEnvelopesCount() > 0 && !alarm.silenced()) {
       pulse.send(node, absences.build().toByteArray());
     }
+  }
+
+  private Envelope.Builder absenceFor(Envelope greeting) {
+    Envelope.Builder absence =
+        Envelope.newBuilder()
+            .setGroup(greeting.getGroup())
+            .setFrom(greeting.getTo())
+            .setTo(greeting.getFrom())
+            .setAbsent(Signal.getDefaultInstance());
+    EntryLog log = logs.get(greeting.getGroup());
+    boolean known = log != null && log.ledger().hasEverBeen(greeting.getTo());
+    return known ? absence : absence.setTraceless(greeting.getGreeting());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.branchgraph.raft;
 
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -24,11 +23,11 @@ public record Platform(
     RandomGenerator salts,
     long transferRate) {
 
-  static Platform local(Path folder, Alarm alarm) {
+  static Platform local(LocalFolder folder, Alarm alarm) {
     // Loading 128 MiB a second takes most of a core, which a small node's clients would miss.
     long transferRate = Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
     return new Platform(
-        new LocalFolder(folder),
+        folder,
         Wal.SEGMENT_BYTES,
         Threads.one("log-sync", alarm),
         Threads.many("log-worker", alarm),

@@ -32,6 +32,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Runnable erase;
   private @Nullable Promise<Done> destroyed;
   private boolean changing;
+  private boolean givenUp;
 
   /**
    * @param erase erases the log of the member, once that is stopped; waits
@@ -140,6 +141,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void giveUpAdding() {
+    givenUp = true;
+  }
+
+  @Override
   public Promise<Done> remove(Member removed) {
     return change(proposals -> removeVoter(proposals, removed));
   }
@@ -197,6 +203,7 @@ public final class RaftLog implements ReplicatedLog {
             throw refusal("another change is under way");
           }
           changing = true;
+          givenUp = false;
           try {
             // A new voter's disk knows nothing of a rest, so its ceiling must be in the log first.
             member.endRest();
@@ -213,8 +220,11 @@ public final class RaftLog implements ReplicatedLog {
     Leader leader = proposals.leader();
     await(
         proposals,
-        () -> !leader.lags(learner) || leader.silentTicks(learner) > JOINER_SILENCE_TICKS);
-    if (leader.lags(learner)) {
+        () ->
+            givenUp || !leader.lags(learner) || leader.silentTicks(learner) > JOINER_SILENCE_TICKS);
+    if (givenUp) {
+      throw refusal(learner.getNode() + " is no longer to join");
+    } else if (leader.lags(learner)) {
       throw refusal(learner.getNode() + " does not answer");
     }
   }

@@ -20,6 +20,7 @@ import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Store;
+import org.branchgraph.raft.wal.LocalFolder;
 import org.branchgraph.raft.wal.Wal;
 
 /**
@@ -52,8 +53,9 @@ public final class RaftReplication implements Replication, Closeable {
    *
    * @throws DamagedLogException if the node must set its data aside
    */
-  public RaftReplication(Path folder, Wires wires, Store store, Alarms alarms) throws IOException {
-    this(folder, wires, store, alarms, policyFor(folder));
+  public RaftReplication(LocalFolder folder, Wires wires, Store store, Alarms alarms)
+      throws IOException {
+    this(folder, wires, store, alarms, policyFor(folder.path()));
   }
 
   private static Checkpoints.Policy policyFor(Path folder) throws IOException {
@@ -61,7 +63,8 @@ public final class RaftReplication implements Replication, Closeable {
     return Checkpoints.Policy.forNode(Runtime.getRuntime().maxMemory(), diskBytes);
   }
 
-  RaftReplication(Path folder, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
+  RaftReplication(
+      LocalFolder folder, Wires wires, Store store, Alarms alarms, Checkpoints.Policy policy)
       throws IOException {
     this(alarm -> Platform.local(folder, alarm), wires, store, new Alarm(alarms), policy);
   }
@@ -106,20 +109,45 @@ public final class RaftReplication implements Replication, Closeable {
       wal.close();
       throw e;
     }
-    Inbox inbox = new Inbox(members, drivers, wires.pulse(), alarm);
+    Inbox inbox = new Inbox(members, logs, drivers, wires.pulse(), alarm);
     List.of(wires.log(), wires.pulse(), wires.bulk()).forEach(wire -> wire.listen(inbox));
   }
 
   private void recover() throws IOException {
     host.wal().recover((position, record) -> log(record.getInt()).replay(position, record));
+    requireFirstSegment();
     for (EntryLog log : logs.values()) {
       log.finishReplay();
-      new Spool(host.folder(), host.store(), host.wal(), log.ledger()).recover();
+      new Spool(host, log.ledger()).recover();
     }
     if (host.wal().seal().isBroken()) {
       host.doubts()
-          .raise(Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet());
+          .raise(
+              Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet(),
+              host.wal().seal().lacksBatches());
     }
+  }
+
+  /** The batches' numbers show a gap anywhere but at the start. */
+  private void requireFirstSegment() throws DamagedLogException {
+    Ledger own = log(Ceiling.GROUP).ledger();
+    int needed = own.state().getFirstSegment();
+    int oldest = host.wal().tailSegment();
+    if (needed == 0) {
+      own.update(state -> state.setFirstSegment(oldest));
+    } else if (needed < oldest) {
+      throw new DamagedLogException("segment " + needed + " of the log is missing");
+    }
+  }
+
+  @Override
+  public List<Integer> doubted() {
+    return members.keySet().stream().filter(host.doubts()::include).sorted().toList();
+  }
+
+  @Override
+  public List<Integer> withoutRoom(long nowNanos) {
+    return host.transfers().withoutRoom(nowNanos);
   }
 
   @Override
@@ -212,7 +240,10 @@ public final class RaftReplication implements Replication, Closeable {
     Wal wal = host.wal();
     long startNanos = lane.nanos();
     repeat(
-        lane, CHORES_MILLIS, new Checkpoints(host, policy, logs.values(), drivers, lane)::runIfDue);
+        lane,
+        CHORES_MILLIS,
+        new Checkpoints(host, policy, log(Ceiling.GROUP).ledger(), logs.values(), drivers, lane)
+            ::runIfDue);
     repeat(
         lane,
         CHORES_MILLIS,

@@ -4,9 +4,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.format.Chunk;
 import org.branchgraph.raft.format.MemberState;
@@ -29,21 +31,23 @@ final class Spool {
   private final String name;
   private final Store store;
   private final Wal wal;
+  private final Transfers transfers;
   private final Ledger ledger;
   private long writtenBytes;
   private long syncedBytes;
   private long loadedBytes;
 
-  Spool(Folder folder, Store store, Wal wal, Ledger ledger) {
-    this.folder = folder;
-    this.store = store;
-    this.wal = wal;
+  Spool(Host host, Ledger ledger) {
+    folder = host.folder();
+    store = host.store();
+    wal = host.wal();
+    transfers = host.transfers();
     this.ledger = ledger;
     name = "group-" + ledger.group() + ".snapshot";
   }
 
-  /** Fails, before the disk is full and stops the log, if there is no room to load it as well. */
-  void append(Chunk chunk) {
+  /** Returns whether there is still room to load it, and all else that this node has spooled. */
+  boolean append(Chunk chunk) {
     byte[] bytes = chunk.toByteArray();
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(bytes.length).putInt(Disk.checksum(bytes, 0, bytes.length));
@@ -57,38 +61,78 @@ final class Spool {
       } else if (writtenBytes - syncedBytes > UNSYNCED_BYTES_MAX) {
         file.sync();
         syncedBytes = writtenBytes;
-        if (folder.usableBytes() < writtenBytes) {
-          throw new IOException("the disk has no room for it twice over; free some space");
-        }
       }
+      return hasRoomFor(transfers.noteUnloaded(ledger.group(), writtenBytes));
     } catch (IOException e) {
       throw UNAVAILABLE.because("it cannot be spooled: " + e.getMessage());
     }
   }
 
+  /** With a margin, since a disk that is full stops the log. */
+  private boolean hasRoomFor(long bytes) throws IOException {
+    return folder.usableBytes() >= bytes + Math.min(bytes, store.room().reserveBytes() / 4);
+  }
+
   /** Loads one chunk, and returns its size; or -1 once all of them are durably in the store. */
   int loadNext() throws IOException {
     if (loadedBytes == 0) {
-      Batch clearing = new Batch();
-      Ranges.decode(ledger.state().getReplacingList()).forEach(clearing::clear);
-      store.write(clearing);
+      store.write(clearing());
     }
     Chunk chunk = read();
     store.write(rowsOf(chunk));
+    transfers.noteUnloaded(ledger.group(), Math.max(0, writtenBytes - loadedBytes));
     if (!chunk.getLast()) {
       return chunk.getSerializedSize();
     }
-    store.flush();
-    wal.sync(ledger.update(MemberState.Builder::clearReplacing).position());
+    endLoad();
     return -1;
   }
 
-  /** At start: finishes a load that was under way. */
+  private Batch clearing() {
+    Batch clearing = new Batch();
+    Ranges.decode(ledger.state().getReplacingList()).forEach(clearing::clear);
+    return clearing;
+  }
+
+  private void endLoad() {
+    store.flush();
+    wal.sync(ledger.update(MemberState.Builder::clearReplacing).position());
+  }
+
+  /** At start: finishes a load that was under way, if there is room. */
   void recover() throws IOException {
+    if (ledger.state().getReplacingCount() > 0 && !hasRoomFor(spooledBytes())) {
+      abandon();
+    }
     while (ledger.state().getReplacingCount() > 0) {
       loadNext();
     }
     discard();
+  }
+
+  /** The member keeps its log, and fetches its state again as after damage. */
+  private void abandon() throws IOException {
+    List<KeyRange> ranges = Ranges.decode(ledger.state().getReplacingList());
+    Batch batch = clearing();
+    batch.put(Column.META, KeyRange.damageMark(ledger.group()), new byte[0]);
+    store.write(batch);
+    endLoad();
+    discard();
+    ranges.forEach(store::reclaim);
+  }
+
+  private long spooledBytes() throws IOException {
+    try (Folder.File file = folder.open(name)) {
+      long end = 0;
+      for (int length; (length = lengthIn(file.read(end, HEADER_BYTES))) > 0; ) {
+        end += HEADER_BYTES + length;
+      }
+      return end;
+    }
+  }
+
+  private static int lengthIn(ByteBuffer header) {
+    return header.limit() == HEADER_BYTES ? header.getInt() : 0;
   }
 
   void discard() throws IOException {
@@ -101,7 +145,7 @@ final class Spool {
   private Chunk read() throws IOException {
     try (Folder.File file = folder.open(name)) {
       ByteBuffer header = file.read(loadedBytes, HEADER_BYTES);
-      int length = header.limit() == HEADER_BYTES ? header.getInt() : 0;
+      int length = lengthIn(header);
       if (length > 0 && length <= Network.FRAME_BYTES_MAX) {
         ByteBuffer bytes = file.read(loadedBytes + HEADER_BYTES, length);
         if (header.getInt() == Disk.checksum(bytes.array(), 0, bytes.limit())) {

@@ -4,16 +4,25 @@ import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.KeyRange;
 
-/** What a node's snapshot transfers share: a rate, and the right to overwrite part of the store. */
+/**
+ * What a node's snapshot transfers share: a rate, room, and the right to overwrite part of the
+ * store.
+ */
 final class Transfers {
   private record Holder(Lane lane, StateMachine machine) {}
 
+  /** So long a snapshot that did not fit is not tried again. */
+  private static final long REFUSAL_NANOS = 20_000_000_000L;
+
   private final long bytesPerSecond;
+  private final Map<Integer, Long> unloadedBytes = new HashMap<>();
+  private final Map<Integer, Long> refusedAtNanos = new TreeMap<>();
   private final Map<Integer, Holder> holders = new ConcurrentSkipListMap<>();
   private final Map<Integer, List<KeyRange>> claims = new HashMap<>();
   private long freeAtNanos = Long.MIN_VALUE;
@@ -67,7 +76,25 @@ final class Transfers {
     return free;
   }
 
+  /**
+   * Notes how much of a group's snapshot is spooled and not loaded, and returns the sum for all.
+   */
+  synchronized long noteUnloaded(int group, long bytes) {
+    unloadedBytes.put(group, bytes);
+    return unloadedBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  synchronized void refuse(int group, long nowNanos) {
+    refusedAtNanos.put(group, nowNanos);
+  }
+
+  synchronized List<Integer> withoutRoom(long nowNanos) {
+    refusedAtNanos.values().removeIf(nanos -> nowNanos - nanos > REFUSAL_NANOS);
+    return List.copyOf(refusedAtNanos.keySet());
+  }
+
   synchronized void release(int group) {
+    unloadedBytes.remove(group);
     claims.remove(group);
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.branchgraph.raft.wal.Wal;
 import org.junit.jupiter.api.Test;
 
 class ComebackTest extends ClusterFixture {
@@ -136,6 +137,54 @@ class ComebackTest extends ClusterFixture {
     node.store = kept;
     start(node);
     assertThat(node.outdated).contains("the log does not");
+  }
+
+  @Test
+  void aLogThatLacksItsOldestSegmentIsRefused() throws IOException {
+    found(1, TestNode.EAGER);
+    TestNode node = nodes.getFirst();
+    await(
+        "a checkpoint",
+        () -> {
+          write(8, 64 << 10);
+          return node.logFiles("0000000001.wal").isEmpty();
+        });
+    node.stop();
+    List<Path> older = node.logFiles(".wal");
+    try (Wal wal = new Wal(node.logFolder)) {
+      // As after a checkpoint, a later segment has all but the entries.
+      EntryLog own = new EntryLog(new Ledger(Ceiling.GROUP, wal, () -> 0), wal);
+      wal.recover(
+          (position, record) -> {
+            if (record.getInt() == Ceiling.GROUP) {
+              own.replay(position, record);
+            }
+          });
+      wal.sync(own.ledger().restate());
+    }
+    for (Path segment : older) {
+      Files.delete(segment);
+    }
+
+    assertThatThrownBy(node::start)
+        .isInstanceOf(DamagedLogException.class)
+        .hasMessageContaining("is missing");
+  }
+
+  @Test
+  void shortLivesLeaveNoSegmentsBehind() throws IOException {
+    found(1);
+    TestNode node = nodes.getFirst();
+    for (int life = 0; life < 4; life++) {
+      node.stop();
+      start(node);
+      write(1, 100);
+    }
+
+    await("few segments", () -> node.logFiles(".wal").size() <= 2);
+    node.stop();
+    start(node);
+    assertConverges(nodes);
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.raft.wal.LocalFolder;
 import org.branchgraph.transport.Certificates;
 import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
@@ -90,7 +91,7 @@ final class TestNode implements RaftReplication.Alarms {
     try {
       replication =
           new RaftReplication(
-              logFolder,
+              new LocalFolder(logFolder),
               new Wires(
                   transport.network(Traffic.LOG),
                   transport.network(Traffic.PULSE),

@@ -291,6 +291,7 @@ final class Records implements AutoCloseable {
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       db.flush(options, families);
     }
+    Manifest.noteFlush(db);
     for (Table table : gone) {
       Files.deleteIfExists(table.path);
       fileBytes.addAndGet(-table.bytes);

@@ -103,7 +103,11 @@ public final class RocksStore implements Store, AutoCloseable {
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     List<Runnable> undo = new ArrayList<>(List.<Runnable>of(tuning::close));
     try {
-      RocksDB db = RocksDB.open(tuning.database(), dir.toString(), tuning.columns(), handles);
+      boolean isNew = !holdsData(dir);
+      if (!isNew) {
+        Manifest.requireWhole(dir);
+      }
+      RocksDB db = RocksDB.open(tuning.database(isNew), dir.toString(), tuning.columns(), handles);
       undo.add(db::close);
       // Unbounded, every blob file would stay open, and each flush of content leaves one. Bounded
       // from the start, RocksDB would check only a few of its tables when it opens.
@@ -120,6 +124,13 @@ public final class RocksStore implements Store, AutoCloseable {
     } finally {
       undo.reversed().forEach(Runnable::run);
     }
+  }
+
+  /** Whether the folder has any of the files that a store's data goes to. */
+  public static boolean holdsData(Path dir) {
+    String[] names =
+        dir.toFile().list((unused, name) -> name.endsWith(".sst") || name.endsWith(".blob"));
+    return names != null && names.length > 0;
   }
 
   /** Whether the error says that stored bytes are wrong, as opposed to the disk being unusable. */

@@ -91,10 +91,10 @@ final class Tuning implements AutoCloseable {
     return rowBytes;
   }
 
-  DBOptions database() {
+  DBOptions database(boolean isNew) {
     return own(new DBOptions())
         .setSstFileManager(files)
-        .setCreateIfMissing(true)
+        .setCreateIfMissing(isNew)
         .setCreateMissingColumnFamilies(true)
         .setAtomicFlush(true)
         .setWriteBufferManager(buffers)

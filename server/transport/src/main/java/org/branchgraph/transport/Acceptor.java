@@ -14,6 +14,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ final class Acceptor implements EpollIoHandle {
   private final IoEventLoop loop;
   private final Certificates certificates;
   private final Lobby<TlsSocket> lobby;
+  private final LongSupplier cluster;
   private final Function<Hello, Links> destinations;
 
   /** Netty puts an accepted socket's address here. */
@@ -43,16 +45,20 @@ final class Acceptor implements EpollIoHandle {
       IoEventLoop loop,
       Certificates certificates,
       int handshakesMax,
+      LongSupplier cluster,
       Function<Hello, Links> destinations) {
     this.listener = listener;
     this.loop = loop;
     this.certificates = certificates;
+    this.cluster = cluster;
     this.destinations = destinations;
     lobby = new Lobby<>("peers", handshakesMax, TlsSocket::close);
   }
 
-  void start() {
-    loop.register(this).syncUninterruptibly().getNow().submit(EpollIoOps.EPOLLIN);
+  /** Has the loop close the socket when it ends, and returns what starts the accepting. */
+  Runnable register() {
+    IoRegistration registration = loop.register(this).syncUninterruptibly().getNow();
+    return () -> registration.submit(EpollIoOps.EPOLLIN);
   }
 
   @Override
@@ -95,6 +101,7 @@ final class Acceptor implements EpollIoHandle {
     @Override
     public void received(ByteBuffer bytes) throws ProtocolException {
       Hello hello = Hello.read(bytes);
+      hello.requireCluster(cluster.getAsLong());
       Links links = destinations.apply(hello);
       Invariants.present(socket, "a socket")
           .handOver(links.loop(), () -> links.accept(hello.node()));

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The connections that carry one kind of traffic for one lane: for each peer, the one that frames
@@ -21,7 +22,7 @@ final class Links {
 
   private final Transport transport;
   private final PeerNetwork network;
-  private final Hello hello;
+  private final Supplier<Hello> hello;
   private final IoEventLoop loop;
   private final Map<String, Connection> connections = new HashMap<>();
   private final Set<String> failed = new HashSet<>();
@@ -32,7 +33,7 @@ final class Links {
 
   private final Runnable flush = this::flush;
 
-  Links(Transport transport, PeerNetwork network, Hello hello, IoEventLoop loop) {
+  Links(Transport transport, PeerNetwork network, Supplier<Hello> hello, IoEventLoop loop) {
     this.transport = transport;
     this.network = network;
     this.hello = hello;
@@ -44,7 +45,7 @@ final class Links {
   }
 
   Hello hello() {
-    return hello;
+    return hello.get();
   }
 
   void send(String node, byte[] frame) {

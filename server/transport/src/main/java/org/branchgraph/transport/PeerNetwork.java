@@ -80,7 +80,10 @@ final class PeerNetwork implements Network {
     IoEventLoop loop =
         (IoEventLoop) loops.get(lane == 0 || others == 0 ? 0 : 1 + (lane - 1) % others);
     byLane.compareAndSet(
-        lane, null, new Links(transport, this, new Hello(traffic, lane, self()), loop));
+        lane,
+        null,
+        new Links(
+            transport, this, () -> new Hello(traffic, lane, transport.cluster(), self()), loop));
     return links(lane);
   }
 

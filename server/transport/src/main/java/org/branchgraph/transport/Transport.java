@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Invariants;
@@ -44,9 +45,12 @@ public final class Transport implements AutoCloseable {
   private final Executor lookups =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
   private final Map<Traffic, PeerNetwork> networks = new EnumMap<>(Traffic.class);
+  private final Runnable startAccepting;
+  private volatile LongSupplier cluster = () -> 0;
 
   /**
-   * Listens on the node's peer address, {@code host:port}.
+   * Listens on the node's peer address, {@code host:port}. Peers wait until it is {@linkplain #open
+   * opened}.
    *
    * @param loops on epoll, one for each lane, in the lanes' order
    */
@@ -55,10 +59,11 @@ public final class Transport implements AutoCloseable {
     this(self, certificates, loops, budget, Descriptors.FOR_LOBBY);
   }
 
-  /** For a process that has no other use for a budget. */
+  /** Open at once, for a process that has no cluster and no other use for a budget. */
   public Transport(String self, Certificates certificates, List<EventLoop> loops)
       throws IOException {
     this(self, certificates, loops, new HeapBudget(Runtime.getRuntime().maxMemory()));
+    open(() -> 0);
   }
 
   Transport(
@@ -84,13 +89,29 @@ public final class Transport implements AutoCloseable {
       close();
       throw new IOException("cannot listen for peers on " + self + ": " + e.getMessage(), e);
     }
-    new Acceptor(
-            listener,
-            handshakes,
-            certificates,
-            handshakesMax,
-            hello -> peers(hello.traffic()).links(hello.lane()))
-        .start();
+    startAccepting =
+        new Acceptor(
+                listener,
+                handshakes,
+                certificates,
+                handshakesMax,
+                this::cluster,
+                hello -> peers(hello.traffic()).links(hello.lane()))
+            .register();
+  }
+
+  /**
+   * Begins to accept peers, but for those of other clusters.
+   *
+   * @param clusterId gives 0 while this node has none; any thread may ask
+   */
+  public void open(LongSupplier clusterId) {
+    cluster = clusterId;
+    startAccepting.run();
+  }
+
+  long cluster() {
+    return cluster.getAsLong();
   }
 
   /** Stops listening. Call it before the loops end. */

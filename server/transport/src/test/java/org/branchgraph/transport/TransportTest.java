@@ -56,12 +56,14 @@ class TransportTest {
     final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
     volatile String lastSender = "";
     volatile int lastLane;
+    volatile long cluster;
 
     Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
       group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
       loops = Stream.generate(group::next).limit(lanes).toList();
       transport =
           new Transport(address, Certificates.load(certificates), loops, budget, handshakesMax);
+      transport.open(() -> cluster);
       transport.network().listen(this);
     }
 
@@ -252,6 +254,20 @@ class TransportTest {
   }
 
   @Test
+  void aFolderOfAnotherClusterIsRefusedWhateverItsCertificate() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer foreign = start("one", freeAddress("127.0.0.1"));
+    Peer empty = start("one", freeAddress("127.0.0.1"));
+    a.cluster = 1;
+    foreign.cluster = 2;
+
+    foreign.send(a.address(), (byte) 1);
+    assertThat(foreign.losses.take()).isEqualTo(a.address());
+    empty.send(a.address(), (byte) 2);
+    assertThat(a.frames.take()).containsExactly(2);
+  }
+
+  @Test
   void aNodeThatTrustsUsButHasAForeignCertificateIsRefused() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     Path foreign = issue("two");
@@ -344,7 +360,7 @@ class TransportTest {
   @Test
   void anUnknownWireVersionIsRefused() {
     ByteBuffer hello = ByteBuffer.allocate(100);
-    new Hello(Traffic.LOG, 0, "a:1").write(hello);
+    new Hello(Traffic.LOG, 0, 0, "a:1").write(hello);
     hello.array()[Integer.BYTES + 1]++;
     assertThatThrownBy(() -> Hello.read(hello.flip()))
         .isInstanceOf(ProtocolException.class)

@@ -106,6 +106,14 @@ final class NodeCommand implements Callable<Integer> {
           "Memory for what forks inherit, outside the heap. Default: up to half the heap.")
   private long inheritedKib = MemoryBudget.ofThisProcess().inheritedBytes() >> 10;
 
+  @Option(
+      names = "--notes-dir",
+      paramLabel = "DIR",
+      description =
+          "For a few bytes that show when the volume of --dir is replaced or rolled back, so on"
+              + " another one. Default: ~/.local/state/branchgraph/nodes.")
+  private Path notesDir = LastCluster.stateDir().resolve("nodes");
+
   @Option(names = "--native-dir", hidden = true)
   private @Nullable Path nativeDir;
 
@@ -133,6 +141,7 @@ final class NodeCommand implements Callable<Integer> {
     Address address = Address.parse(listen);
     return new ServerSettings(
         dir,
+        notesDir,
         credentials,
         address,
         seeds.stream().map(Address::parse).toList(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -170,6 +171,34 @@ class LocalClusterTest {
     assertThat(Cli.run("up", "--dir", dir, "--port", port).err()).contains("cannot change");
     LocalCluster.open(dir).node(0).wipe();
     assertThat(Cli.run("up", "--dir", dir).err()).contains("folder in", "is gone");
+  }
+
+  @Test
+  void keepsNoOptionThatFailsAndStartsANodeThatWasStillStopping() throws IOException {
+    up("--port", port, "--nodes", 1);
+    String working = Files.readString(dir.resolve("cluster.json"));
+    assertThat(Cli.run("up", "--dir", dir, "--jvm-option=-Xmx4OOm").err()).contains("-Xmx4OOm");
+    try (var taken = new ServerSocket(port + 11, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(Cli.run("up", "--dir", dir, "--nodes", 2).err())
+          .contains(":" + taken.getLocalPort());
+    }
+    assertThat(dir.resolve("cluster.json")).hasContent(working);
+
+    LocalCluster cluster = LocalCluster.open(dir);
+    LocalNode node = cluster.node(0);
+    long stopping = node.pid();
+    CompletableFuture<JsonNode> again;
+    try (Database db = cluster.connect();
+        var open = db.branch("main").transaction(Isolation.STRONG)) {
+      open.get("root");
+      ProcessHandle.of(stopping).orElseThrow().destroy();
+      assertThat(Poll.until(PATIENCE, () -> Files.exists(node.dir().resolve("stopping")))).isTrue();
+      again = CompletableFuture.supplyAsync(this::up);
+      // Time for an `up` that does not wait to look at the node.
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+    again.join();
+    assertThat(node.pid()).isNotIn(0L, stopping);
   }
 
   @Test

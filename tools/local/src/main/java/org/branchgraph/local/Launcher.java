@@ -63,6 +63,11 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
         new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(json) + "\n");
   }
 
+  /** Throws unless a JVM starts with the nodes' options. */
+  void tryJvmOptions() throws IOException {
+    Processes.run(Processes.branchgraph(List.of(), JvmOptions.forNode(spec), List.of("--version")));
+  }
+
   ProcessBuilder node(int index) {
     List<String> wrappers = new ArrayList<>();
     if (detached) {
@@ -88,6 +93,10 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
     arguments.add("--replicas=" + spec.replicas());
     arguments.add("--retention=" + spec.retention());
     arguments.add("--native-dir=" + layout.run().resolve("native"));
+    if (site == null) {
+      // With all nodes in one folder, the notes should share its fate.
+      arguments.add("--notes-dir=" + layout.run().resolve("notes"));
+    }
     if (Files.exists(layout.founding())) {
       arguments.add("--founders=" + (site == null ? spec.nodes() : site.founders()));
     }

@@ -157,7 +157,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void startMissingNodes() throws IOException {
-    boolean isNew = !Files.exists(layout.spec());
+    Optional<ClusterSpec> former = specOf(dir());
+    boolean isNew = former.isEmpty();
     if (isNew) {
       prepareFolder();
     }
@@ -166,6 +167,13 @@ public final class LocalCluster implements AutoCloseable {
         "every node's folder in %s is gone; put them back, or delete it to make a new cluster",
         dir());
     Readiness readiness = new Readiness(launcher().admin());
+    if (!isNew && !former.get().jvmOptions().equals(spec.jvmOptions())) {
+      // No node may be down that would try them.
+      launcher().tryJvmOptions();
+    }
+    if (!Poll.until(START_TIME, () -> nodes.stream().noneMatch(LocalNode::isStopping))) {
+      throw new IOException("a node is still stopping; see the logs in " + layout.logs());
+    }
     Layout.replace(layout.spec(), spec.toJson());
     Files.createDirectories(layout.logs());
     List<LocalNode> started = nodes.stream().filter(node -> !node.isRunning()).toList();
@@ -175,9 +183,22 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IllegalStateException exited) {
       if (isNew && spec.site() == null && Files.exists(layout.founding())) {
         discard();
+      } else if (!isNew) {
+        goBackTo(former.get());
       }
       throw exited;
     }
+  }
+
+  /** Forgets the options that failed, and the new nodes beyond the last that runs. */
+  private void goBackTo(ClusterSpec former) throws IOException {
+    int running =
+        nodes.stream()
+            .filter(LocalNode::isRunning)
+            .mapToInt(node -> node.index() + 1)
+            .max()
+            .orElse(0);
+    Layout.replace(layout.spec(), former.withNodes(Math.max(former.nodes(), running)).toJson());
   }
 
   private void prepareFolder() throws IOException {

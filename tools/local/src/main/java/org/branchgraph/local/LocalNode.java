@@ -68,6 +68,11 @@ public final class LocalNode {
     return pid() != 0;
   }
 
+  /** Whether its process has been told to stop, and has not ended yet. */
+  boolean isStopping() {
+    return Files.exists(dir().resolve("stopping")) && isRunning();
+  }
+
   /** Starts its process unless it has one, and does not wait for it to serve. */
   public synchronized void start() {
     if (isRunning()) {

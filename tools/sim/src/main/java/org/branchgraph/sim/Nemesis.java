@@ -37,6 +37,7 @@ public final class Nemesis {
     RESTART,
     WIPE,
     WIPE_TWICE,
+    UNMOUNTED_DISK,
     OLD_DISK,
     LOST_WRITES,
     PAUSE,
@@ -127,6 +128,7 @@ public final class Nemesis {
       case RESTART -> alone(node, () -> forAWhile(node::stop, node::start));
       case WIPE -> alone(node, () -> loseDisk(() -> forAWhile(node::wipe, node::start)));
       case WIPE_TWICE -> alone(node, () -> loseDisk(() -> wipeTwice(node)));
+      case UNMOUNTED_DISK -> alone(node, () -> loseDisk(() -> startWithoutDisk(node)));
       case LOST_WRITES -> alone(node, () -> loseDisk(() -> cutPowerAndLoseWrites(node)));
       case CRASH_IN_MOVE -> crashInMove(node);
       case OLD_DISK -> alone(node, () -> loseDisk(() -> restore(node)));
@@ -210,6 +212,12 @@ public final class Nemesis {
     Runnable restore = node.host().backUp();
     forAWhile(() -> {}, () -> {});
     forAWhile(restore, node::start);
+  }
+
+  private void startWithoutDisk(SimNode node) {
+    Runnable mount = node.host().unmount();
+    forAWhile(node::start, () -> {});
+    forAWhile(mount, node::start);
   }
 
   private void wipeTwice(SimNode node) {

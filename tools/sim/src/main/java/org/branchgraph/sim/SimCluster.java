@@ -49,12 +49,17 @@ public final class SimCluster {
 
   /** Founds a cluster, and waits until it is healthy. */
   public static SimCluster start(World world, SimSpec spec) {
-    SimCluster cluster = new SimCluster(world, spec);
+    SimCluster cluster = empty(world, spec);
     for (int i = 0; i < spec.nodes(); i++) {
       cluster.addNode();
     }
     cluster.awaitHealthy();
     return cluster;
+  }
+
+  /** One whose nodes have yet to be added. */
+  public static SimCluster empty(World world, SimSpec spec) {
+    return new SimCluster(world, spec);
   }
 
   /** Starts one more node, without waiting for it. */

@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster;
 
 import static org.branchgraph.core.runtime.Done.DONE;
 
+import com.google.protobuf.Empty;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -41,7 +42,10 @@ final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final Method<Greeting, Welcome> GREET =
       new Method<>("cluster.greet", Greeting.parser(), Welcome.parser());
+  private static final Method<Empty, NodeRow> ROLL_CALL =
+      new Method<>("cluster.roll-call", Empty.parser(), NodeRow.parser());
   private static final long HOLD_MILLIS = 1000;
+  private static final long ROLL_CALL_MILLIS = 5000;
   private static final long GREET_MILLIS = 10_000;
   private static final long PAUSE_MILLIS = 100;
   private static final long REGISTER_MILLIS = 10_000;
@@ -78,6 +82,7 @@ final class Admission {
     this.self = self;
     this.extraRows = extraRows;
     rpc.serve(GREET, (slot, greeting) -> welcome(greeting));
+    rpc.serve(ROLL_CALL, (slot, request) -> self);
   }
 
   /** Notes a node that takes this one for a member, in case no seed is of any help. */
@@ -167,13 +172,43 @@ final class Admission {
     return settings.founders() > 0 && settings.seeds().getFirst().equals(rpc.self());
   }
 
+  private boolean areAllHere() {
+    return greeters.size() >= settings.founders()
+        && greeters.keySet().containsAll(settings.seeds());
+  }
+
+  /** Forgets the greeters that have stopped since, or have come back with another disk. */
+  private void callTheRoll() {
+    Deadline deadline = lane.deadline(ROLL_CALL_MILLIS);
+    Map<NodeRow, Promise<NodeRow>> answers = new LinkedHashMap<>();
+    for (Greeter greeter : greeters.values()) {
+      answers.put(
+          greeter.node(),
+          rpc.call(
+              greeter.node().getAddress(),
+              Exchange.CONTROL_SLOT,
+              ROLL_CALL,
+              Empty.getDefaultInstance(),
+              deadline));
+    }
+    answers.forEach(
+        (node, answer) -> {
+          if (answer.settle() != null || !answer.await().equals(node)) {
+            greeters.remove(node.getAddress());
+          }
+        });
+  }
+
   private void foundIfAllAreHere() {
-    if (drafting
-        || greeters.size() < settings.founders()
-        || !greeters.keySet().containsAll(settings.seeds())) {
+    if (drafting || !areAllHere()) {
       return;
     }
     drafting = true;
+    callTheRoll();
+    if (!areAllHere() || founded.isDone()) {
+      drafting = false;
+      return;
+    }
     List<NodeRow> nodes =
         greeters.values().stream()
             .map(Greeter::node)
@@ -193,13 +228,23 @@ final class Admission {
     founded.complete(DONE);
   }
 
-  /** Whether the catalog knows this node with this very disk, and cannot take it for stopped. */
-  boolean isRegistered() {
+  /**
+   * Whether the node may start without the catalog, which knows it and cannot take it for stopped.
+   * A disk that has come back need not be known yet, since the catalog may need its vote.
+   */
+  boolean isKnown() {
     NodeRow known = catalog.view().get(Table.NODES, self.getAddress());
     return known != null
-        && known.getDisk() == self.getDisk()
+        && (known.getDisk() == self.getDisk() || !incarnationsHeld().isEmpty())
         && !known.getStopped()
         && !isRetired();
+  }
+
+  private List<Integer> incarnationsHeld() {
+    return state.tenancies().stream()
+        .map(each -> each.getMember().getIncarnation())
+        .distinct()
+        .toList();
   }
 
   boolean isRetired() {
@@ -234,7 +279,7 @@ final class Admission {
     Deadline deadline = lane.deadline(REGISTER_MILLIS);
     CatalogView view = access.refresh(deadline);
     // Writing an unchanged row still stops a sign-off that is under way from the last life.
-    if (!isRegistered() || !rowFor(view).equals(view.get(Table.NODES, self.getAddress()))) {
+    if (!isKnown() || !rowFor(view).equals(view.get(Table.NODES, self.getAddress()))) {
       access.change(deadline, update -> Roster.put(update, rowFor(update).toBuilder()));
     }
   }
@@ -246,6 +291,7 @@ final class Admission {
       // A retired node's address may be given to a new machine.
       row.setRetiring(row.getRetiring() && !row.getAbsent());
       row.setFirstIncarnation(row.getLastIncarnation() + 1).setAbsent(false);
+      row.clearReturned().addAllReturned(incarnationsHeld());
     }
     return row.clearZone().clearStopped().mergeFrom(self).build();
   }

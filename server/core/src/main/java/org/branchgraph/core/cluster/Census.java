@@ -177,6 +177,11 @@ final class Census {
     return reports.get(node);
   }
 
+  boolean lacksRoom(String node, Group group) {
+    NodeReport report = report(node);
+    return report != null && report.getWithoutRoomList().contains(group.id());
+  }
+
   /** With those that it is joining or leaving. */
   List<Group> groupsOn(NodeRow node) {
     return hosted.get(node.getAddress());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
@@ -42,11 +43,13 @@ final class Hosting {
 
   private final Lane lane;
   private final String self;
+  private final long disk;
   private final Store store;
   private final Replication replication;
   private final CatalogService catalog;
   private final IntFunction<Site> sites;
   private final Tenancies tenancies;
+  private final Vacancies vacancies;
   private final Set<Integer> open = new HashSet<>();
   private final Set<Integer> underRepair = new TreeSet<>();
   private final Batcher<Done, Done> rounds;
@@ -58,14 +61,16 @@ final class Hosting {
   private boolean started;
   private boolean unfinished;
 
-  Hosting(NodeParts parts, IntFunction<Site> sites) {
+  Hosting(NodeParts parts, long disk, IntFunction<Site> sites) {
+    this.disk = disk;
     lane = parts.rpc().lane();
     self = parts.rpc().self();
     store = parts.store();
     replication = parts.replication();
     catalog = parts.catalog();
     this.sites = sites;
-    tenancies = new Tenancies(store);
+    vacancies = new Vacancies(lane, store);
+    tenancies = new Tenancies(store, vacancies);
     tenancies.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
     rounds = new Batcher<>(lane, unused -> reconcile());
     parts
@@ -93,7 +98,7 @@ final class Hosting {
    */
   void found(Delta charter) {
     for (Shard group : Groups.all(Draft.viewOf(charter))) {
-      Member member = mine(group.getMembersList());
+      Member member = mine(group.getMembersList().stream());
       if (member != null) {
         if (group.getId() == CatalogMachine.GROUP) {
           CatalogMachine.found(store, charter, group);
@@ -112,6 +117,7 @@ final class Hosting {
     // A crash can fall between a split and the note of its child.
     Replica.stored(store).forEach(this::noteBirth);
     started = true;
+    vacancies.start();
     rounds.submit(DONE).await();
     lane.every(
         RETRY_MILLIS,
@@ -162,7 +168,9 @@ final class Hosting {
     unfinished = true;
     openAll();
     CatalogView view = catalog.view();
-    boolean behind = false;
+    // Until the catalog has this disk, its new members are meant for another.
+    boolean registered = Roster.row(view, self).getDisk() == disk;
+    boolean behind = !registered;
     for (Tenancy tenancy : tenancies.all()) {
       Shard row = Groups.get(view, tenancy.getGroup());
       if (open.contains(tenancy.getGroup()) && row != null && isRevivedFrom(row, tenancy)) {
@@ -176,7 +184,7 @@ final class Hosting {
     }
     for (Shard group : Groups.all(view)) {
       Member wanted = wanted(view, group);
-      if (wanted != null && tenancies.of(group.getId()) == null && !Roster.isLost(view, wanted)) {
+      if (registered && wanted != null && tenancies.of(group.getId()) == null) {
         if (tenancies.isVacant(group)) {
           tenancies.add(group, wanted);
         } else {
@@ -286,7 +294,8 @@ final class Hosting {
     int id = tenancy.getGroup();
     Shard group = Groups.get(view, id);
     if (group != null) {
-      return !tenancy.getMember().equals(wanted(view, group));
+      // The catalog lists a member until its group has committed its removal, lost or not.
+      return !Changes.running(group, Changes.of(view, id)).contains(tenancy.getMember());
     }
     // A child of a split is here before its row is.
     return id <= Figure.LAST_SHARD_ID.in(view)
@@ -294,12 +303,13 @@ final class Hosting {
   }
 
   private @Nullable Member wanted(CatalogView view, Shard group) {
-    return mine(Changes.running(group, Changes.of(view, group.getId())));
+    return mine(
+        Changes.running(group, Changes.of(view, group.getId())).stream()
+            .filter(member -> !Roster.isLost(view, member)));
   }
 
-  /** A node that lost its disk is listed twice until its old member has left. */
-  private @Nullable Member mine(List<Member> members) {
-    return members.stream()
+  private @Nullable Member mine(Stream<Member> members) {
+    return members
         .filter(member -> member.getNode().equals(self))
         .max(Comparator.comparingInt(Member::getIncarnation))
         .orElse(null);

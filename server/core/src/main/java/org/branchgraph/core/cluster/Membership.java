@@ -88,7 +88,7 @@ public final class Membership {
     attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
     timeKeeper = new TimeKeeper(parts);
-    hosting = new Hosting(parts, this::siteOf);
+    hosting = new Hosting(parts, self.getDisk(), this::siteOf);
     roomWatch = new RoomWatch(parts, headroom);
     survey = new Survey(rpc, parts.catalog());
     vitals = new Vitals(parts.clock());
@@ -168,7 +168,7 @@ public final class Membership {
       hosting.found(charter);
     }
     parts.catalog().startFeed();
-    boolean known = admission.isRegistered();
+    boolean known = admission.isKnown();
     Promise<Done> registered = lane.start(admission::register);
     if (!known) {
       registered.await();
@@ -288,6 +288,8 @@ public final class Membership {
             .setDraining(draining)
             .setDiskUse(diskUse())
             .addAllUnderRepair(hosting.underRepair())
+            .addAllDoubted(parts.replication().doubted())
+            .addAllWithoutRoom(parts.replication().withoutRoom(lane.nanos()))
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
     Deadline patience = lane.deadline(SITE_MILLIS);
     for (Promise<?> answer : reports.stream().map(site -> site.ask(rules)).toList()) {

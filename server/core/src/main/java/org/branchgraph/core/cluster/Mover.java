@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
@@ -55,7 +56,10 @@ final class Mover {
   private final Lane lane;
   private final Catalog catalog;
   private final Clock clock;
-  private final Set<Integer> busy = new HashSet<>();
+
+  /** The change that each group had, if any, when its present step began. */
+  private final Map<Integer, Optional<Change>> stepsUnder = new HashMap<>();
+
   private final Map<Integer, Deadline> handOverAt = new HashMap<>();
 
   /** Led here as the catalog wants, when that was last looked at. */
@@ -115,16 +119,26 @@ final class Mover {
     handOverAt.keySet().retainAll(led);
     inOrder.retainAll(led);
     for (int group : led) {
-      if (!inOrder.contains(group) && busy.add(group)) {
-        lane.start(() -> tend(group)).onDone(unused -> busy.remove(group));
+      Optional<Change> begunUnder = stepsUnder.get(group);
+      if (begunUnder != null && !begunUnder.equals(changeOf(group))) {
+        // A joiner that answers and never catches up would hold up every later change.
+        site.log(group).giveUpAdding();
+      } else if (begunUnder == null && !inOrder.contains(group)) {
+        stepsUnder.put(group, changeOf(group));
+        lane.start(() -> tend(group)).onDone(unused -> stepsUnder.remove(group));
       }
     }
+  }
+
+  private Optional<Change> changeOf(int group) {
+    return Optional.ofNullable(Changes.of(catalog.view(), group));
   }
 
   private void tend(int id) {
     while (site.led().contains(id)) {
       Shard group = Groups.get(catalog.view(), id);
       Change change = Changes.of(catalog.view(), id);
+      stepsUnder.put(id, Optional.ofNullable(change));
       if (group == null) {
         return;
       } else if (draining) {

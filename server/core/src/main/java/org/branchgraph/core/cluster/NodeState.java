@@ -21,6 +21,7 @@ final class NodeState {
   private static final byte[] CHARTER = key('C');
   private static final byte[] TIME = key('T');
   private static final char TENANCIES = 'R';
+  private static final char VACANCIES = 'V';
 
   private final Store store;
 
@@ -70,6 +71,18 @@ final class NodeState {
 
   static byte[] tenancyKey(int group) {
     return key(TENANCIES, Ints.toByteArray(group));
+  }
+
+  List<Vacancy> vacancies() {
+    List<Vacancy> all = new ArrayList<>();
+    store.forEachValue(
+        KeyRange.ofKind(KeyRange.NODE_GROUP, VACANCIES),
+        value -> all.add(Protos.parse(Vacancy.parser(), value)));
+    return all;
+  }
+
+  static byte[] keyOf(Vacancy vacancy) {
+    return key(VACANCIES, vacancy.toByteArray());
   }
 
   private long number(byte[] key) {

@@ -181,7 +181,8 @@ final class Plan {
   Predicate<Seat> suits(Census.Group group, @Nullable Member leaving) {
     List<NodeRow> others = Roster.nodesOf(census.view, group.row, leaving);
     Spread spread = spreads.computeIfAbsent(others.size() + 1, size -> Spread.of(staying, size));
-    return seat -> spread.allows(seat.node, others);
+    return seat ->
+        spread.allows(seat.node, others) && !census.lacksRoom(seat.node.getAddress(), group);
   }
 
   /** A node for a replica that must have one: in the shard's copyset, if any there will do. */

@@ -19,6 +19,7 @@ final class Repairs {
       if (change != null && change.hasJoining()) {
         Member joiner = change.getJoining();
         if (trouble(census, joiner) != null
+            || census.lacksRoom(joiner.getNode(), group)
             || attendance.silentMillis(joiner.getNode()) > JOINER_SILENCE_MILLIS) {
           plan.decide(
               group,

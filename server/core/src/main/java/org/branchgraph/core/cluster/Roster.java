@@ -62,7 +62,9 @@ public final class Roster {
 
   /** Whether the member lived on a disk that its node no longer has. */
   static boolean isLost(CatalogView view, Member member) {
-    return member.getIncarnation() < row(view, member.getNode()).getFirstIncarnation();
+    NodeRow node = row(view, member.getNode());
+    return member.getIncarnation() < node.getFirstIncarnation()
+        && !node.getReturnedList().contains(member.getIncarnation());
   }
 
   /** The node that an operator means by a name or an address. */

@@ -160,6 +160,13 @@ final class StatusReport {
         node -> node.getDiskUse().getFull());
     nodeProblem("Not answering", node -> node.getState() == NodeStatus.State.DOWN);
     addProblem(
+        "A replica waits for all its peers, since its folder may be old; if one is gone for good,"
+            + " stop the node and delete data/log/seal-*",
+        onNodes(NodeReport::getDoubtedList, Groups::name));
+    addProblem(
+        "A copy was given up, since the disk has no room for it twice over",
+        onNodes(NodeReport::getWithoutRoomList, Groups::name));
+    addProblem(
         "A replica was damaged, and is fetching its state again",
         onNodes(NodeReport::getUnderRepairList, Groups::name));
     nodeProblem(

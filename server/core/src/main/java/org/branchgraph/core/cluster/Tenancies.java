@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tenancies {
   private final Store store;
+  private final Vacancies vacancies;
   private final SortedMap<Integer, Tenancy> byGroup = new TreeMap<>();
 
-  Tenancies(Store store) {
+  Tenancies(Store store, Vacancies vacancies) {
+    this.vacancies = vacancies;
     this.store = store;
     new NodeState(store).tenancies().forEach(each -> byGroup.put(each.getGroup(), each));
   }
@@ -79,7 +81,7 @@ final class Tenancies {
       }
     }
     for (Range<Long> range : vacated.asRanges()) {
-      KeyRange.ofRecords(range.lowerEndpoint(), range.upperEndpoint()).forEach(batch::clear);
+      vacancies.erase(range.lowerEndpoint(), range.upperEndpoint(), batch);
     }
   }
 }

@@ -63,6 +63,9 @@ public interface ReplicatedLog {
    */
   Promise<Done> addInPlaceOf(Member member, Member leaving);
 
+  /** Fails the addition under way, unless its member has caught up already. */
+  void giveUpAdding();
+
   Promise<Done> remove(Member member);
 
   Promise<Done> transferLeadership(Member member);

@@ -1,5 +1,6 @@
 package org.branchgraph.core.log;
 
+import java.util.List;
 import org.branchgraph.core.runtime.Lane;
 
 /** A node's replicated logs. Thread-safe. */
@@ -21,4 +22,10 @@ public interface Replication {
    * of its log, since the lost members may have committed that. Waits, on the member's lane.
    */
   void applyWholeLog(int group, StateMachine machine);
+
+  /** The groups whose members here wait for every voter, since their disk may be old. */
+  List<Integer> doubted();
+
+  /** The groups of which this node has lately given up a snapshot, for lack of room. */
+  List<Integer> withoutRoom(long nowNanos);
 }

@@ -14,6 +14,7 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.cluster.ClusterClock;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
@@ -146,6 +147,11 @@ public final class Node {
   /** Whether it belongs to a cluster, and is not draining. */
   public boolean isReady() {
     return membership.hasJoined() && !membership.isDraining();
+  }
+
+  /** 0 until it belongs to a cluster. */
+  public long clusterId() {
+    return Figure.CLUSTER_ID.in(catalog.view());
   }
 
   /** As its cluster was founded. Ask once it has joined. */

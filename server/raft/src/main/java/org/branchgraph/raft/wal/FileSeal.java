@@ -1,6 +1,7 @@
 package org.branchgraph.raft.wal;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,13 +13,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.branchgraph.raft.DamagedLogException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +37,17 @@ import org.slf4j.LoggerFactory;
  *       replaced all the time, so a restore brings back one whose name is no longer true.
  *   <li>The file {@code synced} holds the number of the last synced batch, its own identity, and
  *       whether the seal is broken. A restore that leaves it alone leaves the log short of it.
+ *   <li>A tally on another volume holds that number too, since a volume that is rolled back shows
+ *       no trace.
  * </ul>
  *
- * <p>Neither needs a sync, and neither depends on the other: all their earlier states are valid.
+ * <p>None needs a sync, and none depends on another: all their earlier states are valid.
  */
 public final class FileSeal implements Seal {
   private static final Logger LOG = LoggerFactory.getLogger(FileSeal.class);
   private static final String PREFIX = "seal-";
   private static final String BROKEN = PREFIX + "broken";
+  private static final String SHORT = PREFIX + "short";
   private static final String SYNCED = "synced";
   private static final int IDENTITY_AT = Long.BYTES;
   private static final int BROKEN_AT = 2 * Long.BYTES;
@@ -50,24 +58,17 @@ public final class FileSeal implements Seal {
   private final FileChannel synced;
 
   /** Mapped, so that a batch costs no system call. */
-  private final ByteBuffer number;
+  private final List<ByteBuffer> numbers = new ArrayList<>();
 
   private volatile long sequence;
   private volatile boolean broken;
+  private volatile boolean lacksBatches;
 
   /** Takes over an inspected folder, whose log ends with that batch. */
-  FileSeal(Path folder, long lastSequence) throws IOException {
-    this.folder = folder;
-    long promised = readSynced(folder).getLong(0);
-    for (Path seal : seals(folder)) {
-      Matcher name = NAME.matcher(seal.getFileName().toString());
-      if (name.matches() && name.group(2) != null) {
-        promised = Math.max(promised, Long.parseLong(name.group(2)));
-      }
-    }
-    if (lastSequence < promised) {
-      breakSeal(folder, "its log ends at batch " + lastSequence + " of " + promised);
-    }
+  FileSeal(LocalFolder log, long lastSequence) throws IOException {
+    folder = log.path();
+    requireBatches(log, lastSequence);
+    lacksBatches = Files.exists(folder.resolve(SHORT));
     sequence = lastSequence;
     broken = Files.exists(folder.resolve(BROKEN));
     Path file = folder.resolve(SYNCED);
@@ -77,11 +78,45 @@ public final class FileSeal implements Seal {
     contents.putLong(lastSequence).putLong(identity(file)).put((byte) (broken ? 1 : 0));
     Disk.write(synced, 0, contents.flip());
     synced.force(true);
-    number = synced.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+    numbers.add(synced.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES));
+    if (log.tally() != null) {
+      try (FileChannel tally = FileChannel.open(log.tally(), CREATE, READ, WRITE)) {
+        numbers.add(
+            tally.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES).putLong(0, lastSequence));
+      }
+    }
     if (!broken) {
       renew();
     }
     Disk.syncFolder(folder);
+  }
+
+  /** Breaks the seal if the log is short, or refuses it if no peer could make up for that. */
+  private static void requireBatches(LocalFolder log, long lastSequence) throws IOException {
+    Path folder = log.path();
+    Map<Path, Long> noted = new LinkedHashMap<>();
+    noted.put(folder.resolve(SYNCED), readSynced(folder).getLong(0));
+    if (log.tally() != null) {
+      noted.put(log.tally(), readPadded(log.tally()).getLong(0));
+    }
+    for (Path seal : seals(folder)) {
+      Matcher name = NAME.matcher(seal.getFileName().toString());
+      if (name.matches() && name.group(2) != null) {
+        noted.put(seal, Long.parseLong(name.group(2)));
+      }
+    }
+    noted.values().removeIf(batch -> batch <= lastSequence);
+    if (noted.isEmpty()) {
+      return;
+    }
+    String evidence =
+        "its log ends at batch " + lastSequence + " of " + Collections.max(noted.values());
+    if (log.isOnlyCopy()) {
+      throw new DamagedLogException(
+          evidence + "; to go on without the later commits, delete " + noted.keySet());
+    }
+    Files.write(folder.resolve(SHORT), new byte[0]);
+    breakSeal(folder, evidence);
   }
 
   /**
@@ -103,6 +138,11 @@ public final class FileSeal implements Seal {
   }
 
   @Override
+  public boolean lacksBatches() {
+    return lacksBatches;
+  }
+
+  @Override
   public void renew() throws IOException {
     // Also when it is no change: the write makes a change of mode under a running node forgotten.
     Disk.write(synced, BROKEN_AT, ByteBuffer.allocate(1));
@@ -118,12 +158,15 @@ public final class FileSeal implements Seal {
       }
     }
     broken = false;
+    lacksBatches = false;
   }
 
   @Override
   public void advance(long batch) {
     sequence = batch;
-    number.putLong(0, batch);
+    for (ByteBuffer number : numbers) {
+      number.putLong(0, batch);
+    }
   }
 
   @Override
@@ -203,7 +246,10 @@ public final class FileSeal implements Seal {
   }
 
   private static ByteBuffer readSynced(Path folder) throws IOException {
-    Path file = folder.resolve(SYNCED);
+    return readPadded(folder.resolve(SYNCED));
+  }
+
+  private static ByteBuffer readPadded(Path file) throws IOException {
     byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     return ByteBuffer.wrap(Arrays.copyOf(bytes, SYNCED_BYTES));
   }

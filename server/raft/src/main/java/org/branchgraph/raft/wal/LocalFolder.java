@@ -15,8 +15,16 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A folder of the machine's file system. */
-public record LocalFolder(Path path) implements Folder {
+/**
+ * A folder of the machine's file system.
+ *
+ * @param tally a file outside its volume, which is to count this log's batches
+ * @param isOnlyCopy whether no other node has what it holds
+ */
+public record LocalFolder(Path path, @Nullable Path tally, boolean isOnlyCopy) implements Folder {
+  public LocalFolder(Path path) {
+    this(path, null, false);
+  }
 
   private record LocalFile(FileChannel channel) implements File {
 
@@ -101,7 +109,7 @@ public record LocalFolder(Path path) implements Folder {
 
   @Override
   public Seal seal(long lastBatch) throws IOException {
-    return new FileSeal(path, lastBatch);
+    return new FileSeal(this, lastBatch);
   }
 
   @Override

@@ -12,10 +12,15 @@ final class Recovery {
 
   private final Wal.Reader reader;
   private long lastSequence;
+  private long usedBytes;
   private @Nullable Batch last;
 
   Recovery(Wal.Reader reader) {
     this.reader = reader;
+  }
+
+  long bytes() {
+    return usedBytes;
   }
 
   long lastSequence() {
@@ -42,6 +47,7 @@ final class Recovery {
       offset = body + header.bodyBytes();
       replayRecords(number, bytes, body, offset);
     }
+    usedBytes += offset;
     for (int later = offset + 1; later < bytes.limit(); later++) {
       if (Header.isAt(bytes, later, segment.salt())) {
         throw new DamagedLogException(segment.path() + " is corrupt at byte " + offset);

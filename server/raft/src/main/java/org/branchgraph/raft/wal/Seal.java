@@ -9,6 +9,9 @@ public interface Seal extends Closeable {
   /** Whether the log may have forgotten writes. It stays so, over restarts, until it is renewed. */
   boolean isBroken();
 
+  /** Whether it is broken because batches that were synced are known to be missing. */
+  boolean lacksBatches();
+
   /** Declares the log current. One caller at a time. */
   void renew() throws IOException;
 

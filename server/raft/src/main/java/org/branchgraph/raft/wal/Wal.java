@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Wal implements Closeable {
   public static final int SEGMENT_BYTES = 8 << 20;
+  private static final int SPARSE_ONE_IN = 4;
 
   /** Gets each record at start, oldest first. The payload is valid during the call only. */
   @FunctionalInterface
@@ -54,6 +55,7 @@ public final class Wal implements Closeable {
   private @Nullable Seal seal;
   private long openPosition;
   private long lastSequence;
+  private boolean sparse;
   private @Nullable IOException failure;
   private volatile long durableBelow;
   private volatile long appendedRecords;
@@ -82,12 +84,19 @@ public final class Wal implements Closeable {
       recovery.replay(last, segment.getValue());
     }
     recovery.rewriteLastBatch();
-    segments.prepareSpares();
     lastSequence = recovery.lastSequence();
     seal = folder.seal(lastSequence);
+    segments.prepareSpares();
+    int count = segments.inUse().size();
+    sparse = count > 1 && SPARSE_ONE_IN * recovery.bytes() < (count - 1L) * fullBytes;
     // A torn batch is left behind rather than overwritten, so no part of it can come back.
     openPosition = position(last + 1, Segment.HEADER_BYTES);
     durableBelow = openPosition;
+  }
+
+  /** Whether the segments that it recovered are mostly empty, as short lives leave them. */
+  public boolean wasSparse() {
+    return sparse;
   }
 
   public Seal seal() {

@@ -89,6 +89,16 @@ public final class SimReplication {
       public void applyWholeLog(int group, StateMachine machine) {
         replication.applyWholeLog(group, machine);
       }
+
+      @Override
+      public List<Integer> doubted() {
+        return replication.doubted();
+      }
+
+      @Override
+      public List<Integer> withoutRoom(long nowNanos) {
+        return replication.withoutRoom(nowNanos);
+      }
     };
   }
 

@@ -66,6 +66,18 @@ public final class Host {
     };
   }
 
+  /** Crashes, and hides the disk behind an empty one. Returns what crashes and mounts it again. */
+  public Runnable unmount() {
+    SimFolder realFolder = folder;
+    SimStore realStore = store;
+    wipe();
+    return () -> {
+      crash();
+      folder = realFolder;
+      store = realStore;
+    };
+  }
+
   long diskMillis() {
     return diskMillis;
   }

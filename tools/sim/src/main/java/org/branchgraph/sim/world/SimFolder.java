@@ -28,7 +28,9 @@ public final class SimFolder implements Folder, Seal {
   private long changesUntilCrash = Long.MAX_VALUE;
   private long syncedBatch;
   private boolean broken;
+  private boolean lacksBatches;
   private boolean restored;
+  private long usableBytes = Long.MAX_VALUE;
 
   SimFolder(World world) {
     this.world = world;
@@ -84,7 +86,17 @@ public final class SimFolder implements Folder, Seal {
 
   @Override
   public long usableBytes() {
-    return Long.MAX_VALUE;
+    return usableBytes;
+  }
+
+  /** What it reports. No write fails for it. */
+  public void setUsableBytes(long bytes) {
+    usableBytes = bytes;
+  }
+
+  /** Leaves the trace of a move, which loses nothing. */
+  public void move() {
+    broken = true;
   }
 
   @Override
@@ -104,8 +116,14 @@ public final class SimFolder implements Folder, Seal {
   }
 
   @Override
+  public boolean lacksBatches() {
+    return lacksBatches;
+  }
+
+  @Override
   public void renew() {
     broken = false;
+    lacksBatches = false;
   }
 
   @Override
@@ -145,6 +163,7 @@ public final class SimFolder implements Folder, Seal {
       replace(copy);
       syncedBatch = batch;
       broken = true;
+      lacksBatches = true;
       restored = true;
     };
   }

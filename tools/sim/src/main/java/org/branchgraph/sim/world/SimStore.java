@@ -3,7 +3,9 @@ package org.branchgraph.sim.world;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.lang.foreign.Arena;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.store.Batch;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A store in memory. A crash takes it back to the last flush, or to some batch since. */
 public final class SimStore implements Store {
+  private final List<KeyRange> reclaimed = new ArrayList<>();
   private final RandomGenerator random;
 
   /** One tree for each column. An array is never changed once it is stored here. */
@@ -162,7 +165,13 @@ public final class SimStore implements Store {
   @Override
   public boolean reclaim(KeyRange range) {
     // What is deleted takes no space here.
+    reclaimed.add(range);
     return true;
+  }
+
+  /** The ranges whose space it has been asked to free. */
+  public List<KeyRange> reclaimed() {
+    return List.copyOf(reclaimed);
   }
 
   void crash() {

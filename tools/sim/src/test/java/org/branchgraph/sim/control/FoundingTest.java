@@ -39,6 +39,26 @@ class FoundingTest {
   }
 
   @Test
+  void nodesThatStoppedBeforeTheFoundingAreNoFounders() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.empty(world, SimSpec.of(3));
+          List<SimNode> seeds = List.of(cluster.addNode(), cluster.addNode(), cluster.addNode());
+          seeds.subList(1, 3).forEach(SimNode::crash);
+          List<SimNode> trials = List.of(cluster.addNode(), cluster.addNode());
+          world.sleep(2000);
+          trials.forEach(SimNode::wipe);
+          world.sleep(world.random().nextLong(3000));
+
+          seeds.forEach(SimNode::start);
+
+          cluster.awaitHealthy();
+          assertThat(cluster.status().getNodesCount()).isEqualTo(3);
+        });
+  }
+
+  @Test
   void statusIsNotStaleAfterANodeDies() {
     Seeds.run(
         4,

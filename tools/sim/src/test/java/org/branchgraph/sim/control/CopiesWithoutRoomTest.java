@@ -1,0 +1,125 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.create;
+import static org.branchgraph.sim.control.Checks.entities;
+import static org.branchgraph.sim.control.Checks.node;
+
+import java.util.Map;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.MoveRequest;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+class CopiesWithoutRoomTest {
+  private static final SimSpec SPEC =
+      SimSpec.of(3).withShards(1, 1).withRules(rules -> rules.setBalance(false));
+
+  @Test
+  void aCopyThatDoesNotFitIsGivenUpAndBlocksNoRefill() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          SimNode joiner = addJoiner(world, cluster);
+          joiner.host().folder().setUsableBytes(1000);
+          beginMove(cluster, joiner);
+          world.sleep(8000);
+          assertThat(cluster.status().getProblemsList())
+              .anyMatch(
+                  problem -> problem.contains("no room") && problem.contains("shard 1 on n3"));
+
+          cluster.node(1).wipe();
+          cluster.node(1).start();
+
+          awaitSettled(cluster, status -> node(status, "n3").getReplicas() == 0);
+        });
+  }
+
+  @Test
+  void aNodeStartsThoughItHasNoRoomToFinishLoadingACopy() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          SimNode joiner = addJoiner(world, cluster);
+          // Several chunks, since a crash may come too late for the one that is being loaded.
+          for (int i = 0; i < 4; i++) {
+            String id = "large" + i;
+            cluster
+                .client()
+                .branch("main")
+                .write(tx -> tx.create(id, "T", Map.of("text", "x".repeat(600_000))));
+          }
+          joiner.host().setDiskMillis(200);
+          beginMove(cluster, joiner);
+          world.await(
+              "the load",
+              30_000,
+              () ->
+                  joiner
+                          .host()
+                          .store()
+                          .approximateBytes(KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE))
+                      > 0);
+          joiner.crash();
+          joiner.host().folder().setUsableBytes(1000);
+
+          joiner.start();
+          assertThat(joiner.host().store().hasDamageMark(1)).isTrue();
+          joiner.host().folder().setUsableBytes(Long.MAX_VALUE);
+
+          awaitSettled(cluster, status -> true);
+          assertThat(entities(cluster.client().branch("main"))).isEqualTo(205);
+        });
+  }
+
+  @Test
+  void theSpaceOfAReplicaThatHasLeftIsFreedEvenAfterARestart() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          SimNode leaving = cluster.node(2);
+          beginMove(cluster, addJoiner(world, cluster));
+          world.await(
+              "the removal", 30_000, () -> Replica.stored(leaving.host().store()).size() == 1);
+          leaving.stop();
+          leaving.start();
+
+          world.await(
+              "the space",
+              30_000,
+              () ->
+                  leaving.host().store().reclaimed().stream()
+                      .anyMatch(range -> range.column() == Column.CONTENT));
+        });
+  }
+
+  private static SimNode addJoiner(World world, SimCluster cluster) {
+    create(cluster.client().branch("main"), "e", 200);
+    SimNode joiner = cluster.addNode();
+    world.await("the joiner", 30_000, joiner::isReady);
+    world.sleep(2000);
+    return joiner;
+  }
+
+  private static void beginMove(SimCluster cluster, SimNode to) {
+    MoveRequest move = MoveRequest.newBuilder().setShard(1).setFrom("n2").setTo(to.name()).build();
+    cluster
+        .world()
+        .start(
+            () ->
+                ClientError.codeOf(
+                    () -> cluster.client().callOnce(ClusterGrpc.getMoveReplicaMethod(), move)));
+  }
+}

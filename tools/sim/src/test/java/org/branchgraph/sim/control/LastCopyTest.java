@@ -1,0 +1,185 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.control.Checks.awaitSettled;
+import static org.branchgraph.sim.control.Checks.create;
+import static org.branchgraph.sim.control.Checks.entities;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** No repair erases or overlooks a copy that its shard still needs. */
+class LastCopyTest {
+  private static final int ENTITIES = 60;
+
+  @Test
+  void theOnlyCopyServesAgainAfterAStartOnAnEmptyFolder() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster =
+              filled(world, SimSpec.of(3).withRules(rules -> rules.setReplicas(1)));
+          SimNode node = cluster.node(1);
+          Runnable mount = node.host().unmount();
+          node.start();
+          world.await("the empty node", 30_000, node::isReady);
+          world.sleep(world.random().nextLong(5000));
+
+          mount.run();
+          node.start();
+          world.sleep(10_000);
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void aDiskThatComesBackMakesAMajorityWhileItsRefillIsUnderWay() {
+    Seeds.run(
+        10,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(3));
+          Runnable mount = cluster.node(2).host().unmount();
+          beginRefill(cluster, cluster.node(2));
+
+          cluster.node(1).wipe();
+          mount.run();
+          cluster.replication().releaseAll();
+          cluster.nodes().forEach(SimNode::start);
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void aClusterWhoseFoldersAreMovedDuringARefillStarts() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(3));
+          cluster.node(2).wipe();
+          if (world.chance(0.5)) {
+            beginRefill(cluster, cluster.node(2));
+          }
+
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.replication().releaseAll();
+          cluster.nodes().forEach(node -> node.host().folder().move());
+          cluster.nodes().forEach(SimNode::start);
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void aDiskThatHasLostWritesWaitsForAWitnessThatStartedOnAnEmptyFolder() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          cluster.node(2).crash();
+          Runnable restore = cluster.node(0).host().backUp();
+          create(cluster.client().branch("main"), "e", ENTITIES);
+          Runnable mount = cluster.node(1).host().unmount();
+          restore.run();
+          cluster.nodes().forEach(SimNode::start);
+
+          world.sleep(30_000);
+          assertThat(cluster.status().getProblemsList())
+              .anyMatch(problem -> problem.contains("may be old") && problem.contains("on n0"));
+          mount.run();
+          cluster.node(1).start();
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void aFollowerThatHoldsASplitKeepsTheChildWhenItNeedsTheParentsSnapshot() {
+    Seeds.run(8, LastCopyTest::skipASplitOnBothFollowers);
+  }
+
+  private static void skipASplitOnBothFollowers(World world) {
+    SimSpec spec =
+        SimSpec.of(3)
+            .withShards(1, 1)
+            .withRules(rules -> rules.setBalance(false).setAbsentAfterMillis(3_600_000));
+    SimCluster cluster = filled(world, spec);
+    cluster.replication().setCheckpointMillisMax(1000);
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitHealthy();
+    awaitSettled(cluster, status -> status.getShards(1).getLeader().equals("n0"));
+    SimNode leader = cluster.node(0);
+    SimNode holder = cluster.node(1);
+    SimNode laggard = cluster.node(2);
+    int child = 3;
+    laggard.crash();
+    world.sleep(20_000);
+
+    ShardStatus parent = cluster.status().getShards(1);
+    SplitRequest split =
+        SplitRequest.newBuilder()
+            .setShard(1)
+            .setAt((parent.getFrom() + parent.getTo()) / 2)
+            .build();
+    world.start(
+        () ->
+            ClientError.codeOf(
+                () -> cluster.client(leader).callOnce(ClusterGrpc.getSplitShardMethod(), split)));
+    BooleanSupplier isSplit = () -> Replica.stored(leader.host().store()).size() == child;
+    // It acknowledges the split, and never hears that it is committed.
+    holder.host().process().filter(frame -> isSplit.getAsBoolean() ? new byte[0] : frame);
+    world.await("the split", 10_000, isSplit);
+    holder.crash();
+    assertThat(Replica.stored(holder.host().store())).hasSize(child - 1);
+    for (SimNode follower : List.of(laggard, holder)) {
+      cluster.replication().hold(child, follower.address());
+      follower.start();
+      world.sleep(20_000);
+    }
+
+    leader.wipe();
+    cluster.replication().releaseAll();
+    leader.start();
+    assertWhole(cluster);
+  }
+
+  private static SimCluster filled(World world, SimSpec spec) {
+    SimCluster cluster = SimCluster.start(world, spec);
+    create(cluster.client().branch("main"), "e", ENTITIES);
+    world.sleep(1000);
+    return cluster;
+  }
+
+  /** The copies are planned, and none arrives. */
+  private static void beginRefill(SimCluster cluster, SimNode empty) {
+    cluster
+        .replication()
+        .groups()
+        .forEach(group -> cluster.replication().hold(group, empty.address()));
+    empty.start();
+    cluster.world().await("the empty node", 30_000, empty::isReady);
+    cluster.world().sleep(3000);
+    assertThat(cluster.status().getChanges()).isPositive();
+  }
+
+  private static void assertWhole(SimCluster cluster) {
+    cluster.awaitHealthy();
+    awaitSettled(cluster, status -> true);
+    SimBranch main = cluster.client().branch("main");
+    assertThat(entities(main)).isEqualTo(ENTITIES + 1);
+  }
+}
