@@ -76,8 +76,15 @@ final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Opens the folder of the node with this peer address, or makes one. */
-  static DataFolder open(Path dir, String address) throws IOException {
+  /** May refuse a folder of an earlier release, which can then still open it. */
+interface UpgradeCheck { void run(DataFolder folder) throws IOException; }
+
+static DataFolder open(Path dir, String address) throws IOException {
+  return open(dir, address, folder -> {});
+}
+
+/** Opens the folder of the node with this peer address, or makes one. */
+  static DataFolder open(Path dir, String address, UpgradeCheck check) throws IOException {
     Files.createDirectories(dir);
     refuseForeignFiles(dir);
     var folder = new DataFolder(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
@@ -86,6 +93,7 @@ final class DataFolder implements AutoCloseable {
       boolean current = folder.checkedFormat(address).equals(FORMAT);
       FileSeal.inspect(folder.log());
       if (!current) {
+if (RocksStore.holdsData(folder.store())) { check.run(folder); }
         folder.describe(address);
       }
       folder.prepareData();

@@ -58,6 +58,6 @@ record StoreRepair(DataFolder folder, long memoryBytes) {
   /** Two are open at a time. */
   private RocksStore open(Path dir) {
     int cores = Runtime.getRuntime().availableProcessors();
-    return RocksStore.open(dir, memoryBytes / 2, cores, Descriptors.FOR_STORE);
+    return RocksStore.openToRepair(dir, memoryBytes / 2, cores, Descriptors.FOR_STORE);
   }
 }

@@ -13,6 +13,9 @@ final class BlockReader {
   private final boolean mayWait;
   private byte[] window = NONE;
   private long windowAt;
+
+/** The window, or the block unpacked. */
+private byte[] entries = NONE;
   private int block = -1;
   private int at;
   private int end;
@@ -35,7 +38,7 @@ final class BlockReader {
   void load(int wanted) {
     long place = table.place(wanted, mayWait);
     long offset = place >>> Integer.SIZE;
-    int length = (int) place;
+    int length = (int) (place & ~Table.PACKED);
     if (offset < windowAt || offset + length > windowAt + window.length) {
       int ahead = wanted == block + 1 ? Math.min(READ_AHEAD_MAX, 2 * window.length) : 0;
       window = table.read(offset, length, ahead, mayWait);
@@ -47,7 +50,13 @@ final class BlockReader {
     if (crc != Table.crc(window, at, end, offset)) {
       throw table.damage(offset);
     }
-    block = wanted;
+    entries = window;
+if ((place & Table.PACKED) != 0) {
+  entries = Packer.unpack(window, at, end - at);
+  at = 0;
+  end = entries.length;
+}
+block = wanted;
     key = NONE;
   }
 
@@ -63,7 +72,7 @@ final class BlockReader {
     valueBytes = varint() - 1;
     byte[] next = new byte[shared + own + tail];
     System.arraycopy(key, 0, next, 0, shared);
-    System.arraycopy(window, at, next, shared, own);
+    System.arraycopy(entries, at, next, shared, own);
     System.arraycopy(key, key.length - tail, next, shared + own, tail);
     at += own + Math.max(0, valueBytes);
     key = next;
@@ -75,13 +84,13 @@ final class BlockReader {
   }
 
   byte[] value() {
-    return Arrays.copyOfRange(window, at - valueBytes, at);
+    return Arrays.copyOfRange(entries, at - valueBytes, at);
   }
 
   private int varint() {
     int value = 0;
     for (int shift = 0; ; shift += 7) {
-      byte part = window[at++];
+      byte part = entries[at++];
       value |= (part & 0x7f) << shift;
       if (part >= 0) {
         return value;

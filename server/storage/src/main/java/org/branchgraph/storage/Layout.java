@@ -1,4 +1,5 @@
 package org.branchgraph.storage;
+import org.jspecify.annotations.Nullable;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -23,9 +24,8 @@ import org.branchgraph.storage.Tier.Piece;
  * </pre>
  */
 final class Layout extends Shared {
-  /** Opens a table by its number. */
-  interface Opener {
-    Table open(long number) throws IOException;
+  /** Opens a table by its number, or returns null to leave these keys of it out. */
+interface Opener { @Nullable Table open(long number, Interval keys) throws IOException;
   }
 
   /** Newest first, and none empty. */
@@ -48,14 +48,14 @@ final class Layout extends Shared {
         Tier tier = new Tier(in.readLong(), new ArrayList<>());
         for (int piecesLeft = in.readInt(); piecesLeft > 0; piecesLeft--) {
           long number = in.readLong();
-          Table table = opened.get(number);
-          if (table == null) {
-            table = opener.open(number);
-            opened.put(number, table);
-          }
+          
           long bytes = in.readLong();
           Interval keys = new Interval(in.readNBytes(in.readInt()), in.readNBytes(in.readInt()));
-          tier.pieces().add(new Piece(table, keys, bytes));
+          Table table = opened.containsKey(number) ? opened.get(number) : opener.open(number, keys);
+if (table != null) {
+  opened.put(number, table);
+  tier.pieces().add(new Piece(table, keys, bytes));
+}
         }
         tiers.add(tier);
       }

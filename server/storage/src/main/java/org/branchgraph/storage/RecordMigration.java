@@ -1,4 +1,7 @@
 package org.branchgraph.storage;
+import org.rocksdb.ColumnFamilyMetaData;
+import java.util.Arrays;
+import java.io.IOError;
 
 import java.io.IOException;
 import java.util.List;
@@ -18,7 +21,13 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
   /** Lower than that of any tier to come. */
   private static final long TIER = 0;
 
-  void run() throws IOException, RocksDBException {
+  /** An entry's lengths, and its share of the index and the filter. */
+private static final int ENTRY_BYTES = 4;
+
+/** The new table, and old ones that it has not replaced whole. */
+private static final int TABLES_AT_ONCE = 4;
+
+void run() throws IOException, RocksDBException {
     if (step()) {
       while (step()) {
         // Each has made itself durable.
@@ -27,11 +36,40 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
     }
   }
 
-  /** Returns whether there was anything to move. */
+  
+
+/** About how much free space all steps need. Reads every record, and changes nothing. */
+static long bytesNeeded(RocksDB db, ColumnFamilyHandle family, long tableBytes) {
+  long moved = 0;
+
+  try (Packer packer = new Packer(); Source source = oldRecords(db, family)) { byte[] last = START;
+    for (byte[] key; (key = source.key) != null; source.next()) {
+      byte[] value = source.value();
+moved += ENTRY_BYTES + key.length - Arrays.mismatch(last, key) + (value.length < TableWriter.PACKED_VALUE_BYTES_MIN ? value.length : packer.pack(value, 0, value.length));
+      last = key;
+    }
+  }
+  // The files of level 0 span all keys, and so go last.
+  ColumnFamilyMetaData files = db.getColumnFamilyMetaData(family);
+  long freed = files.size() - files.levels().getFirst().size();
+  return Math.max(0, moved - freed) + Math.min(moved, TABLES_AT_ONCE * tableBytes);
+}
+
+private static Source oldRecords(RocksDB db, ColumnFamilyHandle family) {
+  Source source = new RocksSource(db, family, Interval.ALL.to(), false);
+  try {
+    source.seek(START);
+    return source;
+  } catch (IOError e) {
+    source.close();
+    throw e;
+  }
+}
+
+/** Returns whether there was anything to move. */
   boolean step() throws IOException, RocksDBException {
     Piece piece;
-    try (Source source = new RocksSource(db, family, Interval.ALL.to(), false)) {
-      source.seek(START);
+    try (Source source = oldRecords(db, family)) {
       piece = records.write(source, List.of(), tableBytes);
     }
     if (piece == null) {

@@ -1,4 +1,7 @@
 package org.branchgraph.storage;
+import com.google.common.base.Throwables;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import java.io.IOError;
 import java.io.IOException;
@@ -49,6 +52,9 @@ final class Records implements AutoCloseable {
   private final AtomicLong fileBytes = new AtomicLong();
   private final List<Table> obsolete = new ArrayList<>();
 
+/** The keys of the tables that could not be opened. */
+private final Map<Interval, Throwable> lost = new LinkedHashMap<>();
+
   /** What has been erased since the merge under way took its layout. */
   private @Nullable List<Interval> erased;
 
@@ -67,7 +73,7 @@ final class Records implements AutoCloseable {
     layout =
         stored == null
             ? new Layout(List.of())
-            : Layout.decode(stored, number -> new Table(number, pathOf(number)));
+            : Layout.decode(stored, this::open);
     Set<Path> named = new HashSet<>();
     for (Table table : layout.tables) {
       named.add(table.path);
@@ -77,14 +83,32 @@ final class Records implements AutoCloseable {
     layout.tiers.forEach(tier -> lastNumber.accumulateAndGet(tier.number(), Math::max));
     try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, Records::isTable)) {
       for (Path file : files) {
-        if (!named.contains(file)) {
+        if (lost.isEmpty() && !named.contains(file)) {
           Files.delete(file);
         }
       }
     }
   }
 
-  private Path pathOf(long number) {
+  private @Nullable Table open(long number, Interval keys) throws IOException {
+  try {
+    return new Table(number, pathOf(number));
+  } catch (DamagedTableException | IOError damage) {
+    lost.put(keys, Throwables.getRootCause(damage));
+    return null;
+  }
+}
+
+/** Throws if any of the keys were in a table that could not be opened. */
+void requireTables(Interval keys) {
+  lost.forEach((gone, damage) -> {
+    if (gone.overlaps(keys)) {
+      throw new IOError(damage);
+    }
+  });
+}
+
+private Path pathOf(long number) {
     return dir.resolve(FILE_PREFIX + number + ".sst");
   }
 

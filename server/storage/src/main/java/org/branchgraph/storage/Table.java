@@ -24,7 +24,7 @@ import org.branchgraph.core.store.CacheMiss;
  *
  * <pre>
  * table       = block* padding filter line* index line* footer
- * block       = entry* crc32c(4)
+ * block       = entry* crc32c(4), or with the entries as the {@link Packer} leaves them
  * entry       = varint(2 * bytes shared with the key before + 1 if it also has its last eight)
  *               varint(other key bytes) varint(value bytes + 1, or 0 for a deletion) key value
  * filter line = bits(56) checksum(8)
@@ -40,6 +40,9 @@ final class Table extends Shared {
   static final int FOOTER_BYTES = 32;
   static final int FILTER_PROBES = 6;
   static final int CRC_BYTES = 4;
+
+/** Added to the length of a block that is compressed. */
+static final long PACKED = 1L << 31;
 
   private static final int FILTER_LINE_BITS = (FILTER_LINE_BYTES - Long.BYTES) * Byte.SIZE;
   private static final long ODD = 0x9E3779B97F4A7C15L;

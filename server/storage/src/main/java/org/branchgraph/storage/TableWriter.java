@@ -27,7 +27,10 @@ final class TableWriter implements Closeable {
   private static final int BLOCK_BYTES = 1536;
 
   private static final int BLOCK_BYTES_WITHIN_POSITION = 4096;
-  private static final int POSITIONS_PER_FILTER_LINE = 36;
+  /** A block of smaller values is not compressed, since it would cost too much for each read. */
+static final int PACKED_VALUE_BYTES_MIN = 1024;
+
+private static final int POSITIONS_PER_FILTER_LINE = 36;
   private static final int WRITE_BYTES = 256 << 10;
 
   /** Steady writeback keeps a large table from holding up the log's fsync. */
@@ -36,6 +39,7 @@ final class TableWriter implements Closeable {
   private static final int ENTRY_OVERHEAD_MAX = 15 + Table.CRC_BYTES;
 
   private final FileChannel file;
+private final Packer packer = new Packer();
   private final LongList positions = new LongArrayList();
 
   /** Three words for each block, as in its line. */
@@ -44,6 +48,7 @@ final class TableWriter implements Closeable {
   private byte[] pending = new byte[0];
   private int at;
   private int blockStart;
+private boolean hasLargeValue;
   private long written;
   private long synced;
   private byte[] lastKey = {};
@@ -92,6 +97,7 @@ final class TableWriter implements Closeable {
       System.arraycopy(value, 0, pending, at + own, valueBytes);
     }
     at += own + valueBytes;
+hasLargeValue |= valueBytes >= PACKED_VALUE_BYTES_MIN;
     lastKey = key;
     lastPrefix = prefix;
   }
@@ -104,10 +110,14 @@ final class TableWriter implements Closeable {
 
   private void endBlock() throws IOException {
     long offset = written + blockStart;
+int end = hasLargeValue ? blockStart + packer.pack(pending, blockStart, at - blockStart) : at;
+long mark = end < at ? Table.PACKED : 0;
+at = end;
+hasLargeValue = false;
     ByteBuffer.wrap(pending).putInt(at, Table.crc(pending, blockStart, at, offset));
     at += Table.CRC_BYTES;
     index.add(lastPrefix);
-    index.add(offset << Integer.SIZE | (at - blockStart));
+    index.add(offset << Integer.SIZE | mark | (at - blockStart));
     if (at >= WRITE_BYTES) {
       write(pending, at);
       at = 0;
@@ -170,6 +180,7 @@ final class TableWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    file.close();
+    packer.close();
+file.close();
   }
 }
