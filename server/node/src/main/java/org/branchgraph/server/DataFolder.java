@@ -77,13 +77,15 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** May refuse a folder of an earlier release, which can then still open it. */
-interface UpgradeCheck { void run(DataFolder folder) throws IOException; }
+  interface UpgradeCheck {
+    void run(DataFolder folder) throws IOException;
+  }
 
-static DataFolder open(Path dir, String address) throws IOException {
-  return open(dir, address, folder -> {});
-}
+  static DataFolder open(Path dir, String address) throws IOException {
+    return open(dir, address, folder -> {});
+  }
 
-/** Opens the folder of the node with this peer address, or makes one. */
+  /** Opens the folder of the node with this peer address, or makes one. */
   static DataFolder open(Path dir, String address, UpgradeCheck check) throws IOException {
     Files.createDirectories(dir);
     refuseForeignFiles(dir);
@@ -93,7 +95,9 @@ static DataFolder open(Path dir, String address) throws IOException {
       boolean current = folder.checkedFormat(address).equals(FORMAT);
       FileSeal.inspect(folder.log());
       if (!current) {
-if (RocksStore.holdsData(folder.store())) { check.run(folder); }
+        if (RocksStore.holdsData(folder.store())) {
+          check.run(folder);
+        }
         folder.describe(address);
       }
       folder.prepareData();

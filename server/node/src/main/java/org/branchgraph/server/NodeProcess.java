@@ -1,8 +1,8 @@
 package org.branchgraph.server;
-import com.google.common.base.Throwables;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOError;
 import java.io.IOException;
@@ -47,7 +47,9 @@ public final class NodeProcess {
     // Its sampling takes stack traces, and its wrappers slow every call on a buffer.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Certificates certificates = Certificates.load(settings.credentials());
-    DataFolder folder = DataFolder.open(settings.dir(), settings.address().forPeers(), old -> requireUpgradable(old, settings));
+    DataFolder folder =
+        DataFolder.open(
+            settings.dir(), settings.address().forPeers(), old -> requireUpgradable(old, settings));
     if (settings.rules().getReplicas() == 1) {
       // Until the catalog can be read: a folder of release 0.1.0 has no such note.
       folder.noteReplicas(1);
@@ -64,28 +66,39 @@ public final class NodeProcess {
     }
   }
 
-  private static void loadNativeLibrary(DataFolder folder, ServerSettings settings) throws IOException {
-  NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
-}
+  private static void loadNativeLibrary(DataFolder folder, ServerSettings settings)
+      throws IOException {
+    NativeLibrary.load(Objects.requireNonNullElse(settings.nativeDir(), folder.nativeLibraries()));
+  }
 
-/** There is no way back from an upgrade that has begun. */
-private static void requireUpgradable(DataFolder folder, ServerSettings settings) throws IOException {
-  loadNativeLibrary(folder, settings);
-  String untouched = "; nothing was changed, so the earlier release still starts";
-  try {
-    long needed = RocksStore.bytesToUpgrade(folder.store());
-    if (needed > folder.freeBytes()) {
-      throw new IOException("the upgrade of %s needs %s MiB of free space, and there are %s%s".formatted(settings.dir(), Math.ceilDiv(needed, 1 << 20), folder.freeBytes() >> 20, untouched));
-    }
-  } catch (IOError damage) {
-    // With other replicas, it is repaired on the way.
-    if (folder.holdsOnlyCopy() || settings.rules().getReplicas() == 1) {
-      throw new IOException("The only copy of the data is damaged (%s)%s".formatted(Throwables.getRootCause(damage).getMessage(), untouched), damage);
+  /** There is no way back from an upgrade that has begun. */
+  private static void requireUpgradable(DataFolder folder, ServerSettings settings)
+      throws IOException {
+    loadNativeLibrary(folder, settings);
+    String untouched = "; nothing was changed, so the earlier release still starts";
+    try {
+      long needed = RocksStore.bytesToUpgrade(folder.store());
+      if (needed > folder.freeBytes()) {
+        throw new IOException(
+            "the upgrade of %s needs %s MiB of free space, and there are %s%s"
+                .formatted(
+                    settings.dir(),
+                    Math.ceilDiv(needed, 1 << 20),
+                    folder.freeBytes() >> 20,
+                    untouched));
+      }
+    } catch (IOError damage) {
+      // With other replicas, it is repaired on the way.
+      if (folder.holdsOnlyCopy() || settings.rules().getReplicas() == 1) {
+        throw new IOException(
+            "The only copy of the data is damaged (%s)%s"
+                .formatted(Throwables.getRootCause(damage).getMessage(), untouched),
+            damage);
+      }
     }
   }
-}
 
-private NodeProcess(
+  private NodeProcess(
       ServerSettings settings,
       Certificates certificates,
       DataFolder folder,

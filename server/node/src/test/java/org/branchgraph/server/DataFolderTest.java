@@ -37,16 +37,25 @@ class DataFolderTest {
   }
 
   @Test
-void anUpgradeThatIsRefusedLeavesTheOlderFormat() throws IOException {
-  Path description = Files.writeString(dir.resolve("node.properties"), "format=1\naddress=" + ADDRESS);
-  Files.createFile(Files.createDirectories(dir.resolve("data/store")).resolve("000009.sst"));
+  void anUpgradeThatIsRefusedLeavesTheOlderFormat() throws IOException {
+    Path description =
+        Files.writeString(dir.resolve("node.properties"), "format=1\naddress=" + ADDRESS);
+    Files.createFile(Files.createDirectories(dir.resolve("data/store")).resolve("000009.sst"));
 
-  assertThatIOException().isThrownBy(() -> DataFolder.open(dir, ADDRESS, old -> { throw new IOException("no room"); }));
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                DataFolder.open(
+                    dir,
+                    ADDRESS,
+                    old -> {
+                      throw new IOException("no room");
+                    }));
 
-  assertThat(description).content().contains("format=1");
-}
+    assertThat(description).content().contains("format=1");
+  }
 
-@Test
+  @Test
   void refusesAnotherNodesFolder() throws IOException {
     DataFolder.open(dir, ADDRESS).close();
     assertThatIOException()

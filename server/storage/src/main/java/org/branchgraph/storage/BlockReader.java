@@ -14,8 +14,9 @@ final class BlockReader {
   private byte[] window = NONE;
   private long windowAt;
 
-/** The window, or the block unpacked. */
-private byte[] entries = NONE;
+  /** The window, or the block unpacked. */
+  private byte[] entries = NONE;
+
   private int block = -1;
   private int at;
   private int end;
@@ -51,12 +52,12 @@ private byte[] entries = NONE;
       throw table.damage(offset);
     }
     entries = window;
-if ((place & Table.PACKED) != 0) {
-  entries = Packer.unpack(window, at, end - at);
-  at = 0;
-  end = entries.length;
-}
-block = wanted;
+    if ((place & Table.PACKED) != 0) {
+      entries = Packer.unpack(window, at, end - at);
+      at = 0;
+      end = entries.length;
+    }
+    block = wanted;
     key = NONE;
   }
 

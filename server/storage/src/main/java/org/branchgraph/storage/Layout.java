@@ -1,5 +1,4 @@
 package org.branchgraph.storage;
-import org.jspecify.annotations.Nullable;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.storage.Tier.Piece;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All tiers at one moment. It keeps their tables open.
@@ -25,7 +25,8 @@ import org.branchgraph.storage.Tier.Piece;
  */
 final class Layout extends Shared {
   /** Opens a table by its number, or returns null to leave these keys of it out. */
-interface Opener { @Nullable Table open(long number, Interval keys) throws IOException;
+  interface Opener {
+    @Nullable Table open(long number, Interval keys) throws IOException;
   }
 
   /** Newest first, and none empty. */
@@ -48,14 +49,14 @@ interface Opener { @Nullable Table open(long number, Interval keys) throws IOExc
         Tier tier = new Tier(in.readLong(), new ArrayList<>());
         for (int piecesLeft = in.readInt(); piecesLeft > 0; piecesLeft--) {
           long number = in.readLong();
-          
+
           long bytes = in.readLong();
           Interval keys = new Interval(in.readNBytes(in.readInt()), in.readNBytes(in.readInt()));
           Table table = opened.containsKey(number) ? opened.get(number) : opener.open(number, keys);
-if (table != null) {
-  opened.put(number, table);
-  tier.pieces().add(new Piece(table, keys, bytes));
-}
+          if (table != null) {
+            opened.put(number, table);
+            tier.pieces().add(new Piece(table, keys, bytes));
+          }
         }
         tiers.add(tier);
       }

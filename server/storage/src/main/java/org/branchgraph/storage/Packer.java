@@ -1,10 +1,10 @@
 package org.branchgraph.storage;
-import org.branchgraph.core.runtime.Invariants;
 
 import java.nio.ByteBuffer;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
+import org.branchgraph.core.runtime.Invariants;
 
 /** Compresses one table's blocks, where that halves them: {@code length(4) deflated}. */
 final class Packer implements AutoCloseable {

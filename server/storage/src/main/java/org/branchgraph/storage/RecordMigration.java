@@ -1,12 +1,12 @@
 package org.branchgraph.storage;
-import org.rocksdb.ColumnFamilyMetaData;
-import java.util.Arrays;
-import java.io.IOError;
 
+import java.io.IOError;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.branchgraph.storage.Tier.Piece;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -22,12 +22,12 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
   private static final long TIER = 0;
 
   /** An entry's lengths, and its share of the index and the filter. */
-private static final int ENTRY_BYTES = 4;
+  private static final int ENTRY_BYTES = 4;
 
-/** The new table, and old ones that it has not replaced whole. */
-private static final int TABLES_AT_ONCE = 4;
+  /** The new table, and old ones that it has not replaced whole. */
+  private static final int TABLES_AT_ONCE = 4;
 
-void run() throws IOException, RocksDBException {
+  void run() throws IOException, RocksDBException {
     if (step()) {
       while (step()) {
         // Each has made itself durable.
@@ -36,37 +36,43 @@ void run() throws IOException, RocksDBException {
     }
   }
 
-  
+  /** About how much free space all steps need. Reads every record, and changes nothing. */
+  static long bytesNeeded(RocksDB db, ColumnFamilyHandle family, long tableBytes) {
+    long moved = 0;
 
-/** About how much free space all steps need. Reads every record, and changes nothing. */
-static long bytesNeeded(RocksDB db, ColumnFamilyHandle family, long tableBytes) {
-  long moved = 0;
+    try (Packer packer = new Packer();
+        Source source = oldRecords(db, family)) {
+      byte[] last = START;
+      for (byte[] key; (key = source.key) != null; source.next()) {
+        byte[] value = source.value();
+        moved +=
+            ENTRY_BYTES
+                + key.length
+                - Arrays.mismatch(last, key)
+                + (value.length < TableWriter.PACKED_VALUE_BYTES_MIN
+                    ? value.length
+                    : packer.pack(value, 0, value.length));
+        last = key;
+      }
+    }
+    // The files of level 0 span all keys, and so go last.
+    ColumnFamilyMetaData files = db.getColumnFamilyMetaData(family);
+    long freed = files.size() - files.levels().getFirst().size();
+    return Math.max(0, moved - freed) + Math.min(moved, TABLES_AT_ONCE * tableBytes);
+  }
 
-  try (Packer packer = new Packer(); Source source = oldRecords(db, family)) { byte[] last = START;
-    for (byte[] key; (key = source.key) != null; source.next()) {
-      byte[] value = source.value();
-moved += ENTRY_BYTES + key.length - Arrays.mismatch(last, key) + (value.length < TableWriter.PACKED_VALUE_BYTES_MIN ? value.length : packer.pack(value, 0, value.length));
-      last = key;
+  private static Source oldRecords(RocksDB db, ColumnFamilyHandle family) {
+    Source source = new RocksSource(db, family, Interval.ALL.to(), false);
+    try {
+      source.seek(START);
+      return source;
+    } catch (IOError e) {
+      source.close();
+      throw e;
     }
   }
-  // The files of level 0 span all keys, and so go last.
-  ColumnFamilyMetaData files = db.getColumnFamilyMetaData(family);
-  long freed = files.size() - files.levels().getFirst().size();
-  return Math.max(0, moved - freed) + Math.min(moved, TABLES_AT_ONCE * tableBytes);
-}
 
-private static Source oldRecords(RocksDB db, ColumnFamilyHandle family) {
-  Source source = new RocksSource(db, family, Interval.ALL.to(), false);
-  try {
-    source.seek(START);
-    return source;
-  } catch (IOError e) {
-    source.close();
-    throw e;
-  }
-}
-
-/** Returns whether there was anything to move. */
+  /** Returns whether there was anything to move. */
   boolean step() throws IOException, RocksDBException {
     Piece piece;
     try (Source source = oldRecords(db, family)) {

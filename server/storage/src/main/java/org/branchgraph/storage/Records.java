@@ -1,8 +1,6 @@
 package org.branchgraph.storage;
-import com.google.common.base.Throwables;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
+import com.google.common.base.Throwables;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.runtime.Invariants;
@@ -52,8 +52,8 @@ final class Records implements AutoCloseable {
   private final AtomicLong fileBytes = new AtomicLong();
   private final List<Table> obsolete = new ArrayList<>();
 
-/** The keys of the tables that could not be opened. */
-private final Map<Interval, Throwable> lost = new LinkedHashMap<>();
+  /** The keys of the tables that could not be opened. */
+  private final Map<Interval, Throwable> lost = new LinkedHashMap<>();
 
   /** What has been erased since the merge under way took its layout. */
   private @Nullable List<Interval> erased;
@@ -70,10 +70,7 @@ private final Map<Interval, Throwable> lost = new LinkedHashMap<>();
     this.family = family;
     dir = Path.of(db.getName());
     byte[] stored = db.get(family, LAYOUT_KEY);
-    layout =
-        stored == null
-            ? new Layout(List.of())
-            : Layout.decode(stored, this::open);
+    layout = stored == null ? new Layout(List.of()) : Layout.decode(stored, this::open);
     Set<Path> named = new HashSet<>();
     for (Table table : layout.tables) {
       named.add(table.path);
@@ -91,24 +88,25 @@ private final Map<Interval, Throwable> lost = new LinkedHashMap<>();
   }
 
   private @Nullable Table open(long number, Interval keys) throws IOException {
-  try {
-    return new Table(number, pathOf(number));
-  } catch (DamagedTableException | IOError damage) {
-    lost.put(keys, Throwables.getRootCause(damage));
-    return null;
-  }
-}
-
-/** Throws if any of the keys were in a table that could not be opened. */
-void requireTables(Interval keys) {
-  lost.forEach((gone, damage) -> {
-    if (gone.overlaps(keys)) {
-      throw new IOError(damage);
+    try {
+      return new Table(number, pathOf(number));
+    } catch (DamagedTableException | IOError damage) {
+      lost.put(keys, Throwables.getRootCause(damage));
+      return null;
     }
-  });
-}
+  }
 
-private Path pathOf(long number) {
+  /** Throws if any of the keys were in a table that could not be opened. */
+  void requireTables(Interval keys) {
+    lost.forEach(
+        (gone, damage) -> {
+          if (gone.overlaps(keys)) {
+            throw new IOError(damage);
+          }
+        });
+  }
+
+  private Path pathOf(long number) {
     return dir.resolve(FILE_PREFIX + number + ".sst");
   }
 

@@ -1,6 +1,6 @@
 package org.branchgraph.storage;
-import com.google.common.base.Throwables;
 
+import com.google.common.base.Throwables;
 import java.io.File;
 import java.io.IOError;
 import java.io.IOException;
@@ -52,17 +52,19 @@ public final class RocksStore implements Store, AutoCloseable {
   private final LongSupplier freeBytes;
   private final File dir;
 
-/** Whether some records may be in RocksDB still, or in tables that could not be opened. */
-private final boolean partlyOpen;
+  /** Whether some records may be in RocksDB still, or in tables that could not be opened. */
+  private final boolean partlyOpen;
 
   private RocksStore(
       Tuning tuning,
       RocksDB db,
       List<ColumnFamilyHandle> handles,
       Records records,
-      LongSupplier freeBytes, DiskActivity disk, boolean partlyOpen) {
-this.partlyOpen = partlyOpen;
-this.disk = disk;
+      LongSupplier freeBytes,
+      DiskActivity disk,
+      boolean partlyOpen) {
+    this.partlyOpen = partlyOpen;
+    this.disk = disk;
     cache = new ByteCache(new HugePages(offHeap, tuning.rowBytes()), tuning.rowBytes());
     this.tuning = tuning;
     this.db = db;
@@ -102,15 +104,31 @@ this.disk = disk;
       LongSupplier freeBytes,
       DiskActivity disk,
       long tableBytes) {
-  return open(dir, memoryBytes, cores, filesMax, freeBytes, disk, tableBytes, false);
-}
+    return open(dir, memoryBytes, cores, filesMax, freeBytes, disk, tableBytes, false);
+  }
 
-/** As {@link #open}, but damage among the records only fails the reads that meet it. */
-public static RocksStore openToRepair(Path dir, long memoryBytes, int cores, int filesMax) {
-  return open(dir, memoryBytes, cores, filesMax, dir.toFile()::getUsableSpace, new DiskActivity(), TABLE_BYTES, true);
-}
+  /** As {@link #open}, but damage among the records only fails the reads that meet it. */
+  public static RocksStore openToRepair(Path dir, long memoryBytes, int cores, int filesMax) {
+    return open(
+        dir,
+        memoryBytes,
+        cores,
+        filesMax,
+        dir.toFile()::getUsableSpace,
+        new DiskActivity(),
+        TABLE_BYTES,
+        true);
+  }
 
-private static RocksStore open(Path dir, long memoryBytes, int cores, int filesMax, LongSupplier freeBytes, DiskActivity disk, long tableBytes, boolean toRepair) {
+  private static RocksStore open(
+      Path dir,
+      long memoryBytes,
+      int cores,
+      int filesMax,
+      LongSupplier freeBytes,
+      DiskActivity disk,
+      long tableBytes,
+      boolean toRepair) {
     RocksDB.loadLibrary();
     Tuning tuning = new Tuning(memoryBytes, cores, dir.toFile().getTotalSpace(), tableBytes);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -129,16 +147,16 @@ private static RocksStore open(Path dir, long memoryBytes, int cores, int filesM
       Records records = new Records(db, handles, graph);
       undo.add(records::close);
       boolean partlyOpen = false;
-try {
-  records.requireTables(Interval.ALL);
-  new RecordMigration(db, graph, records, tuning.tableBytes()).run();
-} catch (IOError e) {
-  partlyOpen = toRepair && isCorruption(Throwables.getRootCause(e));
-  if (!partlyOpen) {
-    throw e;
-  }
-}
-RocksStore store = new RocksStore(tuning, db, handles, records, freeBytes, disk, partlyOpen);
+      try {
+        records.requireTables(Interval.ALL);
+        new RecordMigration(db, graph, records, tuning.tableBytes()).run();
+      } catch (IOError e) {
+        partlyOpen = toRepair && isCorruption(Throwables.getRootCause(e));
+        if (!partlyOpen) {
+          throw e;
+        }
+      }
+      RocksStore store = new RocksStore(tuning, db, handles, records, freeBytes, disk, partlyOpen);
       undo.clear();
       return store;
     } catch (IOException | RocksDBException e) {
@@ -149,18 +167,21 @@ RocksStore store = new RocksStore(tuning, db, handles, records, freeBytes, disk,
   }
 
   /** The free space that the first opening of an earlier release's store needs. Changes nothing. */
-public static long bytesToUpgrade(Path dir) {
-  RocksDB.loadLibrary();
-  List<ColumnFamilyHandle> handles = new ArrayList<>();
-  try (Tuning tuning = new Tuning(0, 1, dir.toFile().getTotalSpace(), TABLE_BYTES);
-      RocksDB db = RocksDB.openReadOnly(tuning.database(false), dir.toString(), tuning.columns(), handles)) {
-    return RecordMigration.bytesNeeded(db, handles.get(Tuning.COLUMNS.indexOf(Column.GRAPH)), tuning.tableBytes());
-  } catch (RocksDBException e) {
-    throw new IOError(e);
+  public static long bytesToUpgrade(Path dir) {
+    RocksDB.loadLibrary();
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (Tuning tuning = new Tuning(0, 1, dir.toFile().getTotalSpace(), TABLE_BYTES);
+        RocksDB db =
+            RocksDB.openReadOnly(
+                tuning.database(false), dir.toString(), tuning.columns(), handles)) {
+      return RecordMigration.bytesNeeded(
+          db, handles.get(Tuning.COLUMNS.indexOf(Column.GRAPH)), tuning.tableBytes());
+    } catch (RocksDBException e) {
+      throw new IOError(e);
+    }
   }
-}
 
-/** Whether the folder has any of the files that a store's data goes to. */
+  /** Whether the folder has any of the files that a store's data goes to. */
   public static boolean holdsData(Path dir) {
     String[] names =
         dir.toFile().list((unused, name) -> name.endsWith(".sst") || name.endsWith(".blob"));
@@ -301,7 +322,8 @@ public static long bytesToUpgrade(Path dir) {
   public long approximateBytes(KeyRange range) {
     return buffer.approximateBytes(range)
         + (range.column() == Column.GRAPH
-            ? records.approximateBytes(Interval.of(range)) + (partlyOpen ? approximateBytesInRocksDb(range) : 0)
+            ? records.approximateBytes(Interval.of(range))
+                + (partlyOpen ? approximateBytesInRocksDb(range) : 0)
             : approximateBytesInRocksDb(range));
   }
 

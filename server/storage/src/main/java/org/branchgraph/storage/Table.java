@@ -41,8 +41,8 @@ final class Table extends Shared {
   static final int FILTER_PROBES = 6;
   static final int CRC_BYTES = 4;
 
-/** Added to the length of a block that is compressed. */
-static final long PACKED = 1L << 31;
+  /** Added to the length of a block that is compressed. */
+  static final long PACKED = 1L << 31;
 
   private static final int FILTER_LINE_BITS = (FILTER_LINE_BYTES - Long.BYTES) * Byte.SIZE;
   private static final long ODD = 0x9E3779B97F4A7C15L;

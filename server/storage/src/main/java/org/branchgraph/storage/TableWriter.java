@@ -27,10 +27,11 @@ final class TableWriter implements Closeable {
   private static final int BLOCK_BYTES = 1536;
 
   private static final int BLOCK_BYTES_WITHIN_POSITION = 4096;
-  /** A block of smaller values is not compressed, since it would cost too much for each read. */
-static final int PACKED_VALUE_BYTES_MIN = 1024;
 
-private static final int POSITIONS_PER_FILTER_LINE = 36;
+  /** A block of smaller values is not compressed, since it would cost too much for each read. */
+  static final int PACKED_VALUE_BYTES_MIN = 1024;
+
+  private static final int POSITIONS_PER_FILTER_LINE = 36;
   private static final int WRITE_BYTES = 256 << 10;
 
   /** Steady writeback keeps a large table from holding up the log's fsync. */
@@ -39,7 +40,7 @@ private static final int POSITIONS_PER_FILTER_LINE = 36;
   private static final int ENTRY_OVERHEAD_MAX = 15 + Table.CRC_BYTES;
 
   private final FileChannel file;
-private final Packer packer = new Packer();
+  private final Packer packer = new Packer();
   private final LongList positions = new LongArrayList();
 
   /** Three words for each block, as in its line. */
@@ -48,7 +49,7 @@ private final Packer packer = new Packer();
   private byte[] pending = new byte[0];
   private int at;
   private int blockStart;
-private boolean hasLargeValue;
+  private boolean hasLargeValue;
   private long written;
   private long synced;
   private byte[] lastKey = {};
@@ -97,7 +98,7 @@ private boolean hasLargeValue;
       System.arraycopy(value, 0, pending, at + own, valueBytes);
     }
     at += own + valueBytes;
-hasLargeValue |= valueBytes >= PACKED_VALUE_BYTES_MIN;
+    hasLargeValue |= valueBytes >= PACKED_VALUE_BYTES_MIN;
     lastKey = key;
     lastPrefix = prefix;
   }
@@ -110,10 +111,10 @@ hasLargeValue |= valueBytes >= PACKED_VALUE_BYTES_MIN;
 
   private void endBlock() throws IOException {
     long offset = written + blockStart;
-int end = hasLargeValue ? blockStart + packer.pack(pending, blockStart, at - blockStart) : at;
-long mark = end < at ? Table.PACKED : 0;
-at = end;
-hasLargeValue = false;
+    int end = hasLargeValue ? blockStart + packer.pack(pending, blockStart, at - blockStart) : at;
+    long mark = end < at ? Table.PACKED : 0;
+    at = end;
+    hasLargeValue = false;
     ByteBuffer.wrap(pending).putInt(at, Table.crc(pending, blockStart, at, offset));
     at += Table.CRC_BYTES;
     index.add(lastPrefix);
@@ -181,6 +182,6 @@ hasLargeValue = false;
   @Override
   public void close() throws IOException {
     packer.close();
-file.close();
+    file.close();
   }
 }

@@ -1,16 +1,16 @@
 package org.branchgraph.storage;
-import com.google.common.collect.Iterables;
-import java.util.Arrays;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -62,7 +62,8 @@ class OldStoreTest {
   }
 
   @Test
-  void aBadByteThatTheUpgradeMeetsCostsOnlyItsOwnRange(@TempDir Path other) throws IOException, RocksDBException {
+  void aBadByteThatTheUpgradeMeetsCostsOnlyItsOwnRange(@TempDir Path other)
+      throws IOException, RocksDBException {
     writeOld(i -> noise(i, 300, 300));
     Path table = onlyFile("*.sst");
     byte[] bytes = Files.readAllBytes(table);
@@ -119,8 +120,12 @@ class OldStoreTest {
   private void writeOld(IntFunction<byte[]> values) throws RocksDBException {
     RocksDB.loadLibrary();
     List<ColumnFamilyHandle> families = new ArrayList<>();
-    var columns = Stream.of("default", "graph", "content").map(name -> new ColumnFamilyDescriptor(name.getBytes(UTF_8))).toList();
-    try (DBOptions options = new DBOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true);
+    var columns =
+        Stream.of("default", "graph", "content")
+            .map(name -> new ColumnFamilyDescriptor(name.getBytes(UTF_8)))
+            .toList();
+    try (DBOptions options =
+            new DBOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true);
         FlushOptions flush = new FlushOptions();
         RocksDB db = RocksDB.open(options, dir.toString(), columns, families)) {
       for (int i = 0; i < RECORDS; i++) {

@@ -41,11 +41,16 @@ public final class Headroom {
     }
   }
 
-  /** The pieces of a commit that is decided hold up their branch, so they rank with deletions. */
+  /**
+   * The pieces of a commit that is decided hold up their branch, so they rank with deletions.
+   * Pruning, which puts only traces in place of what it removes, is what makes room, and is never
+   * refused.
+   */
   void admit(ReplicatedLog log, Upkeep upkeep) {
     Rewrite rewrite = upkeep.getRewrite();
     if (!accounts.isEmpty()
-        && (rewrite.getPutsCount() > 0 || upkeep.getStaging().getWritesCount() > 0)) {
+        && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
+            || upkeep.getStaging().getWritesCount() > 0)) {
       admit(log, upkeep.getSerializedSize(), upkeep.hasRewrite() && rewrite.getPieceOf() == 0);
     }
   }

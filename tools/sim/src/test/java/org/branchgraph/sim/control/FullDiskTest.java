@@ -125,6 +125,27 @@ class FullDiskTest {
         });
   }
 
+  @Test
+  void entitiesThatAreDeletedOnAFullDiskLeaveIt() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC.withRetention(10_000).withShards(1, 1));
+          SimBranch main = cluster.client().branch("main");
+          ByteString content = ByteString.copyFrom(new byte[10_000]);
+          main.write(tx -> tx.create("e", "T", Map.of(), content));
+          setFree(cluster, cluster.nodes(), 99);
+
+          main.write(tx -> tx.delete("e"));
+
+          KeyRange all = KeyRange.ofPositions(Column.CONTENT, 0, Long.MAX_VALUE);
+          world.await(
+              "the pruning",
+              120_000,
+              () -> cluster.node(0).host().store().approximateBytes(all) < content.size());
+        });
+  }
+
   private static void purge(SimCluster cluster, String name) {
     cluster.client().call(BranchesGrpc.getPurgeBranchMethod(), named(name));
   }
