@@ -209,3 +209,13 @@ The other changed files only gain tests.
 | `OldImportsTest.riverStaysInForks…` | Its litter is made after the upgrade, and must still be collected | Before the upgrade it [cannot be told from an import](bug-old-imports-without-trace.md). |
 | `DataFormatTest.whatTheFirstRelease…` | `dam` must be kept, where it had to be unkept | The same. |
 | `ChunkSetsTest.runThatReplacesAnAbandonedOne…` | None, but an incomplete set no longer writes to the mirror | `SetOrderTest.syncThatWaitsBehind…` now has an abandoned sync erased from two shards. |
+
+## Stamps that no longer run ahead
+
+These follow from [that fix](bug-stamps-ahead-of-the-clock.md).
+
+| Change | Why |
+| --- | --- |
+| `TimeOfDayTest.aTimeThatNoStampStandsForIsRefused` closes a stamp ahead of the clock, where it forced an election | An election no longer makes such a time. The demands are the same. |
+| `FreshnessTest.aClientCannotTakeAShardsClockIntoTheFuture` takes its wild stamp from the present, and allows a lead of 0.1 s for 3.1 | Its reads now wait for their stamps, so 25 s after its start is no longer the future. |
+| `DamageTest.commitsThatOnlyADamagedReplicasLogHoldsSurvive` rules out checkpoints | The failover takes a second longer, and on one seed a checkpoint then dropped the entries, so that only the node that stays down had the commits. Now the log holds them on every seed, as the test's name demands. |

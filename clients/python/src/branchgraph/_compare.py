@@ -161,7 +161,7 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
         page = nodes.call("Compare/History", request, compare_pb2.Revisions)
         for revision in page.revisions:
             change = _entity_change(revision.change)
-            time = datetime.fromtimestamp(revision.unix_millis / 1000, timezone.utc)
+            time = datetime.fromtimestamp(revision.unix_micros / 1e6, timezone.utc)
             yield Revision(
                 revision.stamp,
                 time,

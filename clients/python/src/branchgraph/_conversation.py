@@ -94,6 +94,8 @@ class Conversation:
         """`rerunnable` says that the caller runs it all again if the node is lost."""
         self.snapshot = 0
         self.snapshot_age = 0.0
+        self.snapshot_seen = False
+        """The user may rely on those two, so the snapshot must not drop back."""
         self.unsent: list[Edit] = []
         self.stamp: int | None = None
         self.called_at = monotonic()
@@ -206,7 +208,7 @@ class Conversation:
             self.stamp = self.snapshot
             return self.stamp
         committed = self._exchange(_COMMIT).committed
-        while committed.unfinished:  # The node is still at work on a large delete.
+        while committed.unfinished:  # A large delete goes on, or the commit arrived late.
             committed = self._exchange(_COMMIT).committed
         if self._anchor is not None:
             self._route.committed(committed.stamp)
@@ -280,7 +282,9 @@ class Conversation:
             piece.transaction = self._id
             self._checked(self._noted(session.ask(piece, attempts.deadline, patience), session))
         last.transaction = self._id
+        last.snapshot_unseen = not self.snapshot_seen
         if last.HasField("commit"):
+            last.commit.own_last = self._route.own_last
             last.commit.id.client = self._route.nodes.client_id
             last.commit.id.sequence = next(self._route.nodes.sequence)
             last.commit.id.sent = session.cluster_now

@@ -30,6 +30,7 @@ _DEAD_AFTER = 30.0
 _BATCH_BYTES = 256 << 10
 # Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
 _REQUEST_BYTES_MAX = 95 << 20
+_STAMPS_PER_SECOND = 250_000 << 14
 _PING = b""  # An empty batch.
 _PATIENT = Requests(patient=True).SerializeToString()
 _CHANNEL_OPTIONS = [
@@ -113,6 +114,7 @@ class Session:
         self._lane = lane
         self._second_line: Session | None = None
         self._second_line_lock = threading.Lock()
+        self._clock_offset: int | None = None
         self._settled = threading.Event()  # Greeted, or ended.
         self._ids = itertools.count(1)
         self._waiters: dict[int, Waiter] = {}
@@ -297,12 +299,18 @@ class Session:
                 if more is None:
                     return
                 if more[0] == _PING:  # It only gets its answer if it travels alone.
-                    yield _PING
+                    yield self._dated(_PING)
                 gathered += more[0]
                 hurried |= more[1]
             if gathered and not hurried:
                 gathered += _PATIENT
-            yield bytes(gathered)
+            yield self._dated(bytes(gathered))
+
+    def _dated(self, batch: bytes) -> bytes:
+        if self._clock_offset is None:
+            return batch
+        now = self._clock_offset + int(monotonic() * _STAMPS_PER_SECOND)
+        return batch + Requests(now=now).SerializeToString()
 
     def _read(self) -> None:
         try:
@@ -326,6 +334,7 @@ class Session:
         self._heard_at = monotonic()
         self._pinged_at = None
         self.cluster_now = max(self.cluster_now, replies.now)
+        self._clock_offset = replies.now - int(self._heard_at * _STAMPS_PER_SECOND)
         self.draining |= replies.draining
         self._cut_off = replies.cut_off
         self._cluster.learn(self.address, replies)

@@ -96,6 +96,7 @@ class Transaction:
     def _with_snapshot(self) -> Conversation:
         if not self._conversation.snapshot and self._state == "open":
             self._ask(Request(get=Get()))
+        self._conversation.snapshot_seen = True
         return self._conversation
 
     def get(self, id: str, content: bool = False, links: bool = False) -> Entity | None:
@@ -261,7 +262,10 @@ class Transaction:
 
         `kept=True` also keeps it. A put never releases.
         """
-        self._edit(Edit(put=_entity(id, type, props, content, kept)))
+        entity = _entity(id, type, props, content, kept)
+        self._edit(Edit(put=entity))
+        if content is not None and not entity.content:  # To the node, that means "not given".
+            self.set_content(id, content)
 
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""

@@ -123,20 +123,22 @@ class Range(_message.Message):
     def __init__(self, to: _Optional[bytes] = ..., carry: _Optional[bytes] = ..., **kwargs) -> None: ...
 
 class Revision(_message.Message):
-    __slots__ = ["author", "branch", "change", "folded", "stamp", "unix_millis"]
+    __slots__ = ["author", "branch", "change", "folded", "stamp", "unix_micros", "unix_millis"]
     AUTHOR_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     CHANGE_FIELD_NUMBER: _ClassVar[int]
     FOLDED_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNIX_MICROS_FIELD_NUMBER: _ClassVar[int]
     UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     author: str
     branch: str
     change: EntityChange
     folded: bool
     stamp: int
+    unix_micros: int
     unix_millis: int
-    def __init__(self, stamp: _Optional[int] = ..., unix_millis: _Optional[int] = ..., branch: _Optional[str] = ..., change: _Optional[_Union[EntityChange, _Mapping]] = ..., author: _Optional[str] = ..., folded: bool = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., unix_millis: _Optional[int] = ..., unix_micros: _Optional[int] = ..., branch: _Optional[str] = ..., change: _Optional[_Union[EntityChange, _Mapping]] = ..., author: _Optional[str] = ..., folded: bool = ...) -> None: ...
 
 class Revisions(_message.Message):
     __slots__ = ["more", "revisions"]

@@ -43,6 +43,7 @@ final class Conversation {
   private volatile long calledAt = System.nanoTime();
   private volatile long snapshot;
   private volatile long snapshotAgeMillis;
+  private volatile boolean snapshotSeen;
 
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
     this.database = database;
@@ -54,6 +55,12 @@ final class Conversation {
 
   /** The stamp that it reads at, or 0 before the first reply. */
   long snapshot() {
+    return snapshot;
+  }
+
+  /** As {@link #snapshot}, for a user, who may rely on it: it drops back no more. */
+  long pinSnapshot() {
+    snapshotSeen = true;
     return snapshot;
   }
 
@@ -100,7 +107,7 @@ final class Conversation {
                     : CompletableFuture.completedFuture(answer.stamp()));
   }
 
-  /** The node is still at work on a large delete. */
+  /** The node is still at work on a large delete, or the commit reached it late. */
   private static boolean isUnfinished(Answer answer) {
     return answer.committed != null && answer.committed.getUnfinished();
   }
@@ -183,7 +190,7 @@ final class Conversation {
       }
       boolean last = editsSent == edits.size();
       var request = last ? operation.clearBegin().clearEdits() : Request.newBuilder();
-      request.setTransaction(id);
+      request.setTransaction(id).setSnapshotUnseen(!first && !snapshotSeen);
       for (int i = from; i < editsSent; i++) {
         request.addEdits(edits.get(i));
       }
@@ -193,7 +200,7 @@ final class Conversation {
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
       }
       if (request.hasCommit()) {
-        database.nameCommit(request.getCommitBuilder().getIdBuilder());
+        database.nameCommit(request.getCommitBuilder().setOwnLast(route.ownLast()).getIdBuilder());
       }
       target.send(new Piece(target.node(), request, deadline(request, whole), last));
     }

@@ -42,6 +42,7 @@ final class Session extends ClientCall.Listener<Answers> {
   /** Over a batch of more than 96 MiB a node would end the stream, with all its transactions. */
   private static final int REQUEST_BYTES_MAX = 95 << 20;
 
+  private static final long STAMPS_PER_MILLI = 250L << 14;
   private static final long TICK = MILLISECONDS.toNanos(50);
   private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
   private static final long PING_WHEN_IDLE = SECONDS.toNanos(5);
@@ -75,6 +76,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private boolean pinged = true; // The greeting is awaited like the answer to a ping.
   private long heardAt;
   private long wroteAt;
+  private long heardNow;
   private long clusterNow;
   private long lastId;
   private long flushedInRound = -1;
@@ -193,7 +195,7 @@ final class Session extends ClientCall.Listener<Answers> {
     }
   }
 
-  private Requests nextBatch() {
+  private Requests.Builder nextBatch() {
     var batch = Requests.newBuilder().setPatient(true);
     long now = System.nanoTime();
     int bytes = 0;
@@ -219,12 +221,15 @@ final class Session extends ClientCall.Listener<Answers> {
       bytes += request.getSerializedSize();
       batch.addRequests(request).setPatient(batch.getPatient() && !call.hurried);
     }
-    return batch.build();
+    return batch;
   }
 
-  private void write(Requests batch) {
+  private void write(Requests.Builder batch) {
     wroteAt = System.nanoTime();
-    stream.sendMessage(batch);
+    if (greeted) {
+      batch.setNow(heardNow + NANOSECONDS.toMillis(wroteAt - heardAt) * STAMPS_PER_MILLI);
+    }
+    stream.sendMessage(batch.build());
   }
 
   @Override
@@ -248,6 +253,7 @@ final class Session extends ClientCall.Listener<Answers> {
 
   private void receive(Answers answers) {
     heardAt = System.nanoTime();
+    heardNow = answers.now;
     pinged = false;
     unansweredTicks = 0;
     frozenTicks = 0;
@@ -321,7 +327,7 @@ final class Session extends ClientCall.Listener<Answers> {
 
   private void ping() {
     pinged = true;
-    write(Requests.getDefaultInstance());
+    write(Requests.newBuilder());
   }
 
   private boolean isAwaited() {

@@ -241,7 +241,7 @@ public final class Transaction implements AutoCloseable {
     if (conversation.snapshot() == 0) {
       getMany(List.of(), false);
     }
-    return conversation.snapshot();
+    return conversation.pinSnapshot();
   }
 
   /**

@@ -8,6 +8,9 @@ sealed interface Cohort permits LedCohort, FollowedCohort {
   /** Every later leader of the member's group starts above this stamp. */
   long ceilingFor(GroupMember member);
 
+  /** At or above all that the leader may have promised with this member's support. */
+  long supportedFor(GroupMember member);
+
   /** Lets the member go, and makes up for the silence that it has slept through. */
   void release(GroupMember member);
 }

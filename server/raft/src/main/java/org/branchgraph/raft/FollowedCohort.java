@@ -27,6 +27,7 @@ final class FollowedCohort implements Cohort {
   private final Set<Integer> refused = new LinkedHashSet<>();
   private long version;
   private long closed;
+  private long reported;
   private long heardNanos;
 
   /** The member that got the last beat, and who sent it. Support goes back the same way. */
@@ -50,6 +51,11 @@ final class FollowedCohort implements Cohort {
   @Override
   public long ceilingFor(GroupMember member) {
     return 0;
+  }
+
+  @Override
+  public long supportedFor(GroupMember member) {
+    return reported;
   }
 
   @Override
@@ -80,11 +86,12 @@ final class FollowedCohort implements Cohort {
       return false;
     }
     recipient.keepCeilingAhead();
+    reported = own.durable();
     Support.Builder support =
         Support.newBuilder()
             .setCohort(id)
             .setVersion(version)
-            .setCeiling(own.durable())
+            .setCeiling(reported)
             .addAllRefused(refused);
     recipient.post(sender, Envelope.newBuilder().setSupport(support), false);
     return true;

@@ -79,6 +79,11 @@ final class LedCohort implements Cohort {
   }
 
   @Override
+  public long supportedFor(GroupMember member) {
+    return ceilingFor(member);
+  }
+
+  @Override
   public void release(GroupMember member) {
     members.remove(member);
     version++;

@@ -10,6 +10,7 @@ final class Rest {
   private long index;
   private long closed;
   private long ceiling;
+  private long supported;
 
   Rest(GroupMember member) {
     this.member = member;
@@ -32,6 +33,10 @@ final class Rest {
     return cohort == null ? ceiling : Math.max(ceiling, cohort.ceilingFor(member));
   }
 
+  long supported() {
+    return cohort == null ? supported : Math.max(supported, cohort.supportedFor(member));
+  }
+
   void begin(Cohort joined, long lastIndex, Runnable whenEnded) {
     cohort = joined;
     index = lastIndex;
@@ -44,6 +49,7 @@ final class Rest {
     if (left != null) {
       closed = closed();
       ceiling = ceiling();
+      supported = supported();
       cohort = null;
       member.driver().resume(member);
       left.release(member);

@@ -2,7 +2,11 @@ package org.branchgraph.cli;
 
 import com.google.common.base.Strings;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.branchgraph.api.EntityChange;
@@ -17,6 +21,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "List the stored changes to an entity, newest first.")
 final class HistoryCommand extends ClientCommand {
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
+
   private record Entry(
       long stamp,
       String time,
@@ -79,6 +86,6 @@ final class HistoryCommand extends ClientCommand {
   }
 
   private static String time(Revision revision) {
-    return Instant.ofEpochMilli(revision.getUnixMillis()).toString();
+    return TIME.format(Instant.EPOCH.plus(revision.getUnixMicros(), ChronoUnit.MICROS));
   }
 }

@@ -19,9 +19,14 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Messages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.Views;
 
 /** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
@@ -92,11 +97,16 @@ record Forks(Gateway gateway) {
     if (stamp == 0) {
       return views.forkPoint(branch, deadline).top();
     }
-    Layer asked = views.at(branch, stamp, deadline).top();
+    View asked = views.at(branch, stamp, deadline);
     if (!branch.getMirror() && stamp > views.forkPoint(branch, deadline).stamp()) {
       throw INVALID_ARGUMENT.because("stamp " + stamp + " lies in the future");
     }
-    return asked;
+    List<Span> root = List.of(Spans.of(Keys.header(Keys.ROOT)));
+    if (!Messages.exists(gateway.reader().read(asked, root, 0, false, deadline).getFirst())) {
+      throw EXPIRED.because(
+          "stamp " + stamp + " is from before the cluster was founded; choose a later one");
+    }
+    return asked.top();
   }
 
   private Receipt.Builder add(

@@ -17,8 +17,8 @@ import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
 /**
- * Finds the stamp that holds the commits made by a time. That is the time itself, except after an
- * election, when a shard's stamps run ahead of the clock.
+ * Finds the stamp that holds the commits made by a time. That is the time itself, except while a
+ * shard's stamps run ahead of the clock.
  */
 record Moments(Router router) {
   long stampAt(Branch branch, long time, Deadline deadline) {
@@ -28,7 +28,7 @@ record Moments(Router router) {
         moments.stream().mapToLong(Moment::getFirstAfter).reduce(Long.MAX_VALUE, Math::min);
     if (firstAfter < lastBefore) {
       throw INVALID_ARGUMENT.because(
-          "no stamp holds just the commits up to that time, since a shard had a new leader; stamp %s lacks the last of them, and %s has later ones too"
+          "no stamp holds just the commits up to that time, since a shard's stamps ran ahead of the clock; stamp %s lacks the last of them, and %s has later ones too"
               .formatted(time, lastBefore));
     }
     return lastBefore;

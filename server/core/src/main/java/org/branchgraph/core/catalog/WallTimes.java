@@ -36,6 +36,11 @@ public final class WallTimes {
     offsets = row == null ? List.of() : row.getOffsetsList();
   }
 
+  /** The first time for which {@link #stampAt} holds the stamp. */
+  public long firstUnixMicrosWith(long stamp) {
+    return Stamps.firstUnixMicrosWith(stamp + offsetAt(stamp));
+  }
+
   public long toUnixMillis(long stamp) {
     return Stamps.toUnixMillis(stamp + offsetAt(stamp));
   }

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.net.Rpc;
@@ -25,6 +26,11 @@ record CatalogSite(Rpc rpc, CatalogService catalog) implements Site {
   @Override
   public StateMachine machine(int group) {
     return catalog.requireMember();
+  }
+
+  @Override
+  public void handOver(int group, Member successor) {
+    log(group).transferLeadership(successor).await();
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.branchgraph.core.runtime.Stamps;
  * wall clock at the start, so a later jump of that does not move it.
  */
 public final class ClusterClock implements Clock {
-  /** More than a shard's stamps run ahead after an election. */
+  /** More than a shard's ceiling runs ahead. */
   private static final long TRAILING_MAX = 2 * Stamps.SECOND;
 
   private static final long STANDSTILL_MIN = Stamps.SECOND;
@@ -27,6 +27,7 @@ public final class ClusterClock implements Clock {
   private volatile long checkedWallLead;
   private volatile long runningSince;
   private volatile Runnable onDoubt = () -> {};
+  private final AtomicLong reportedStandstill = new AtomicLong();
   private final AtomicLong recalled = new AtomicLong();
 
   public ClusterClock(Lane lane, LongSupplier wallMicros) {
@@ -68,14 +69,23 @@ public final class ClusterClock implements Clock {
     return runningSince;
   }
 
+  @Override
+  public void doubt() {
+    reportedStandstill.addAndGet(2 * STANDSTILL_MIN);
+    onDoubt.run();
+  }
+
   /** The task runs on any thread. */
   void onDoubt(Runnable task) {
     onDoubt = task;
   }
 
-  /** Grows by the time for which the machine is suspended, and when its wall clock is set. */
+  /**
+   * Grows by the time for which the machine is suspended, when its wall clock is set, and with each
+   * doubt.
+   */
   long wallLead() {
-    return wall() - own();
+    return wall() - own() + reportedStandstill.get();
   }
 
   boolean mayHaveStood(long wallLead) {

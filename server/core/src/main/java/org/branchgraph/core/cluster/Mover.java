@@ -255,7 +255,7 @@ final class Mover {
       handOverAt.remove(id);
       Willingness answer = willingness(preferred);
       if (answer != null && !answer.getWarming()) {
-        site.log(id).transferLeadership(preferred).await();
+        site.handOver(id, preferred);
       }
     }
   }
@@ -275,7 +275,7 @@ final class Mover {
       }
     }
     if (successor != null) {
-      log.transferLeadership(successor).await();
+      site.handOver(group, successor);
     } else if (!others.isEmpty()) {
       throw UNAVAILABLE.because("no other member can lead " + Groups.name(group));
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.net.Rpc;
@@ -74,6 +75,11 @@ final class ShardSite implements Site {
   @Override
   public StateMachine machine(int group) {
     return replicas.get(group);
+  }
+
+  @Override
+  public void handOver(int group, Member successor) {
+    replicas.get(group).handOver(successor);
   }
 
   @Override

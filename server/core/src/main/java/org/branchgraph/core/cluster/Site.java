@@ -3,6 +3,7 @@ package org.branchgraph.core.cluster;
 import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.net.Rpc;
@@ -18,6 +19,9 @@ interface Site {
   ReplicatedLog log(int group);
 
   StateMachine machine(int group);
+
+  /** Makes the member the group's leader in place of this node. Waits. */
+  void handOver(int group, Member successor);
 
   /** Rewrites the state of a replica that is closed, so that it founds this group when it opens. */
   void refound(Shard group);

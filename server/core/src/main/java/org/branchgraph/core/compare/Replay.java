@@ -164,13 +164,15 @@ final class Replay {
     state = Entities.state(List.copyOf(live.values()));
     EntityChange change = Entities.change(id, former, state);
     if (change != null) {
+      long micros =
+          branch.getMirror()
+              ? Stamps.firstUnixMicrosWith(stamp)
+              : new WallTimes(gateway.catalog().view()).firstUnixMicrosWith(stamp);
       newestFirst.addFirst(
           Revision.newBuilder()
               .setStamp(stamp)
-              .setUnixMillis(
-                  branch.getMirror()
-                      ? Stamps.toUnixMillis(stamp)
-                      : new WallTimes(gateway.catalog().view()).toUnixMillis(stamp))
+              .setUnixMillis(Math.ceilDiv(micros, 1000))
+              .setUnixMicros(micros)
               .setBranch(branch.getName())
               .setChange(change)
               .build());

@@ -20,6 +20,11 @@ public interface Clock {
    */
   long runningSince();
 
+  /**
+   * Somebody has seen more time pass. It is in doubt until it has been compared with other nodes'.
+   */
+  void doubt();
+
   default boolean isAgreed() {
     return era() != 0;
   }

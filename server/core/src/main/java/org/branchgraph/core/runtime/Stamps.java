@@ -22,6 +22,11 @@ public final class Stamps {
     return (stamp >> ISSUER_BITS) * 4 + EPOCH_MICROS;
   }
 
+  /** The first time whose stamp is not below this one. */
+  public static long firstUnixMicrosWith(long stamp) {
+    return toUnixMicros(stamp + ISSUERS - 1);
+  }
+
   public static long toUnixMillis(long stamp) {
     return toUnixMicros(stamp) / 1000;
   }

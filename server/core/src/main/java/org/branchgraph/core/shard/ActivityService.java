@@ -27,6 +27,7 @@ public record ActivityService(Replicas replicas, Clock clock) {
   }
 
   private LayerUsages usage(Replica replica, LayerUsages request) {
+    replica.applyDecisions();
     Shard shard = replica.shard();
     Store store = replica.store;
     List<LayerUsage.Builder> usages =

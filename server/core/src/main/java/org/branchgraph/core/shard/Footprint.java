@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -23,9 +24,9 @@ import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a request reads and writes, coarsely: which parts, at which positions. Writes never clash
- * with writes, since the higher stamp wins, so any number of commits can link to a hub at once.
- * Conditions and adds are known prop by prop.
+ * What a request reads and writes, coarsely: which parts, at which positions. Writes are also known
+ * record by record, so any number of commits can link to a hub at once, and conditions and adds
+ * prop by prop.
  */
 final class Footprint {
   private static final int WRITE_SHIFT = 15;
@@ -67,6 +68,10 @@ final class Footprint {
   private ListMultimap<Long, PropOperation> operationsByPosition = ImmutableListMultimap.of();
   private ByteString writes = ByteString.EMPTY;
   private @Nullable Map<ByteString, Version> writesByKey;
+
+  /** For each record written, in order: its entity's hash, and below that a hash of its key. */
+  private long @Nullable [] writtenKeys;
+
   private long first = Long.MAX_VALUE;
   private long last = Long.MIN_VALUE;
 
@@ -162,10 +167,43 @@ final class Footprint {
             .anyMatch(each -> other.writeOf(each.getKey()) != null);
   }
 
+  /** Whether both may write one record there. */
+  boolean overwrites(Footprint other, long position) {
+    if ((parts(position) & other.parts(position)) <= ALL_PARTS) {
+      return false;
+    }
+    long hash = Keys.hashAt(position);
+    boolean fewer = writes.size() <= other.writes.size();
+    long[] few = (fewer ? this : other).writtenKeys();
+    long[] many = (fewer ? other : this).writtenKeys();
+    // No key's hash is 0, so the search ends just before the position's keys.
+    for (int i = -Arrays.binarySearch(few, hash << HASH_SHIFT) - 1;
+        i < few.length && few[i] >>> HASH_SHIFT == hash;
+        i++) {
+      if (Arrays.binarySearch(many, few[i]) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long[] writtenKeys() {
+    if (writtenKeys == null) {
+      LongStream.Builder keys = LongStream.builder();
+      for (PageCursor write = PageCursor.of(writes); write.valid(); write.next()) {
+        int key = Hashing.murmur3_32_fixed().hashBytes(write.key().asReadOnlyByteBuffer()).asInt();
+        keys.add(write.hash() << HASH_SHIFT | Math.max(1, key >>> 1));
+      }
+      writtenKeys = keys.build().sorted().toArray();
+    }
+    return writtenKeys;
+  }
+
   /** Whether the one that goes first could keep the other waiting there. */
   boolean competesWith(Footprint other, long position) {
     return readsWritesOf(other, position)
         || other.readsWritesOf(this, position)
+        || overwrites(other, position)
         || ((hasOperations() || other.hasOperations())
             && touchesPropsAt(position)
             && other.touchesPropsAt(position));

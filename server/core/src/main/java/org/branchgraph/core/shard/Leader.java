@@ -8,9 +8,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
@@ -54,8 +54,8 @@ final class Leader {
   /** The stamps of the prepares that are logged but not applied yet. */
   private final Map<Attempt, Long> preparing = new HashMap<>();
 
-  /** The layers on which a staged commit is waiting for all others to end. */
-  private final IntSet closing = new IntOpenHashSet();
+  /** The layer of each staged commit that is waiting for all others to end. */
+  private final Multiset<Integer> closing = HashMultiset.create();
 
   /** Stages whose end is logged, and perhaps not applied yet. */
   private final LongSet abandoned = new LongOpenHashSet();
@@ -83,7 +83,7 @@ final class Leader {
         : replica.lane.spawn(() -> commitInTurn(request, footprint).await());
   }
 
-  /** Throws if the commit is refused. If it returns false, it has changed nothing. */
+  /** Throws if the commit cannot be made now. If it returns false, it has changed nothing. */
   private boolean admitsAtOnce(CommitRequest request, Footprint footprint) {
     if (splitEnded != null
         || footprint.isTotal()
@@ -93,11 +93,11 @@ final class Leader {
     }
     Validation validation = new Validation(replica, request, false);
     try {
-      if (obstacle(request, footprint, validation, false) != null
-          || !lockManager.isFirst(request, footprint)) {
+      if (obstacle(request, footprint, validation) != null
+          || !lockManager.isFirst(request, footprint)
+          || validation.failedCheck() != null) {
         return false;
       }
-      validation.requireChecksHold();
     } catch (CacheMiss e) {
       return false;
     } catch (Failure refusal) {
@@ -112,7 +112,10 @@ final class Leader {
   private Promise<Stamped> commitInTurn(CommitRequest request, Footprint footprint) {
     replica.rows.prefetch(request);
     Validation validation = new Validation(replica, request, true);
-    boolean closes = request.getStage() != 0 && closing.add(request.getLayer());
+    boolean closes = request.getStage() != 0;
+    if (closes) {
+      closing.add(request.getLayer());
+    }
     try {
       lockManager.admit(
           request,
@@ -120,34 +123,39 @@ final class Leader {
           replica.lane.deadline(LOCK_WAIT_MILLIS),
           () -> {
             awaitSplit();
-            return obstacle(request, footprint, validation, closes);
+            return obstacle(request, footprint, validation);
           });
     } finally {
       if (closes) {
         closing.remove(request.getLayer());
       }
     }
-    if (footprint.hasOperations()) {
-      return evaluate(request, footprint, validation);
+    Failure refusal = validation.failedCheck();
+    if (refusal != null) {
+      throw proven(refusal);
     }
-    validation.requireChecksHold();
-    return append(request, footprint, Map.of());
+    return footprint.hasOperations()
+        ? evaluate(request, footprint)
+        : append(request, footprint, Map.of());
+  }
+
+  /**
+   * A refusal is a read. It rests on commands that could yet be lost, and on there being no later
+   * leader.
+   */
+  private Failure proven(Failure refusal) {
+    return proposer.nextEntry().settle() == null ? refusal : deposed();
   }
 
   /** Goes on with a commit that has conditions or adds. */
-  private Promise<Stamped> evaluate(
-      CommitRequest request, Footprint footprint, Validation validation) {
+  private Promise<Stamped> evaluate(CommitRequest request, Footprint footprint) {
     Escrow escrow = new Escrow(replica, request);
     Map<ByteString, Version> sums;
     try {
-      validation.requireChecksHold();
       escrow.checkConditions();
       sums = escrow.sums();
     } catch (Failure refusal) {
-      // It rests on commands that could yet be lost, and on there being no later leader.
-      throw proposer.nextEntry().settle() == null
-          ? refusal
-          : WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
+      throw proven(refusal);
     }
     if (request.getParticipantsCount() > 0) {
       return append(request, footprint, Map.of());
@@ -201,11 +209,12 @@ final class Leader {
 
   /** Throws unless its reads hold. Null if nothing pending could change that, or its checks. */
   private Locks.@Nullable Hold obstacle(
-      CommitRequest request, Footprint footprint, Validation validation, boolean closes) {
+      CommitRequest request, Footprint footprint, Validation validation) {
     replica.requireHolds(footprint);
     replica.requireLive(request.getLayer());
     requirePermitted(request);
     LayerHolds.requireWritable(state.layer(request.getLayer()));
+    boolean closes = request.getStage() != 0;
     if (!closes && closing.contains(request.getLayer())) {
       throw LOCKED.because("a large commit is ahead of this one");
     } else if (closes && abandoned.contains(request.getStage())) {
@@ -240,6 +249,8 @@ final class Leader {
       throw UNAVAILABLE.because("the commit arrived too late, and was refused");
     } else if (request.getAttempt() <= refused) {
       throw LOCKED.because("this attempt was given up");
+    } else if (request.hasExpires() && proposer.hasPassed(request.getExpires())) {
+      throw LOCKED.because("the commit reached its shard too late; try again");
     } else if ((request.getParticipantsCount() > 0 || request.getOperationsCount() > 0)
         && preparedAt(Attempt.of(request)) != 0) {
       throw reused();
@@ -449,7 +460,8 @@ final class Leader {
       }
       // The child needs its followers.
       proposer.spreadNext();
-      log(Upkeep.newBuilder().setSplit(Split.newBuilder().setChild(child)));
+      proposer.yielding(
+          () -> log(Upkeep.newBuilder().setSplit(Split.newBuilder().setChild(child))));
     } finally {
       splitEnded = null;
       ended.complete(Done.DONE);
@@ -469,7 +481,11 @@ final class Leader {
 
   void requireLeading() {
     if (!equals(replica.leader())) {
-      throw WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
+      throw deposed();
     }
+  }
+
+  private Failure deposed() {
+    return WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
   }
 }

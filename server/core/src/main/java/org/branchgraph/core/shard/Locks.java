@@ -52,8 +52,9 @@ final class Locks {
     }
 
     /**
-     * A prepare's stamp may still rise, so what it read must not change meanwhile. A logged commit
-     * or a decided one has its place, and any later write comes after it.
+     * A prepare's stamp may still rise, and it may have been acknowledged. So what it read must not
+     * change meanwhile, and what it writes must not be written under a stamp that could turn out
+     * lower. A logged commit or a decided one has its place, and any later write comes after it.
      */
     boolean guardsReads() {
       return claim != null && !decided.isDone();
@@ -203,7 +204,8 @@ final class Locks {
         || (hold.claim != null && footprint.operatesOnWritesOf(hold.footprint, position))
         || (hold.guardsReads()
             && (hold.footprint.readsWritesOf(footprint, position)
-                || hold.footprint.operatesOnWritesOf(footprint, position)));
+                || hold.footprint.operatesOnWritesOf(footprint, position)
+                || footprint.overwrites(hold.footprint, position)));
   }
 
   @Nullable Hold first(long position, Predicate<Hold> counts) {

@@ -64,6 +64,13 @@ record MetaKeys(int shard) {
     return staged(stage, STAGED_RECORD, key);
   }
 
+  KeyRange guards(long stage) {
+    return new KeyRange(
+        Column.META,
+        staged(stage, STAGED_GUARD, ByteString.EMPTY),
+        stagedRecord(stage, ByteString.EMPTY));
+  }
+
   /** A stage's guards and records. */
   KeyRange allStaged(long stage) {
     return new KeyRange(

@@ -36,7 +36,16 @@ final class Proposer {
   /** Long enough to reach the next idle entry, and about what a failover takes anyway. */
   private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
 
+  /**
+   * An entry with commands is mostly soon followed by another, and a successor must wait this out.
+   */
+  private static final long BUSY_CEILING_LEAD = 250 * Stamps.MILLISECOND;
+
   private static final long CEILING_LEAD_MIN = 100 * Stamps.MILLISECOND;
+
+  /** A ceiling further ahead shows that a clock is wrong, and waiting for it would not end. */
+  private static final long START_WAIT_MAX = 3 * Stamps.SECOND;
+
   private static final long FUTURE_MAX = 30 * Stamps.SECOND;
 
   /** The longest that a decision waits for an entry to ride with. The log wakes then anyway. */
@@ -48,7 +57,11 @@ final class Proposer {
   /** An entry this large gains nothing by waiting for more. */
   private static final int FULL_ENTRY_BYTES = 256 << 10;
 
-  private record Proposal(Entry entry, Promise<Done> applied) {}
+  private record Proposal(Entry entry, Promise<Done> applied) {
+    boolean withdrawsCeiling() {
+      return entry.getCeiling() == entry.getClosed();
+    }
+  }
 
   private final Lane lane;
   private final Clock wall;
@@ -90,10 +103,16 @@ final class Proposer {
 
   private long ceiling;
 
+  /** How many handovers and splits are under way. */
+  private int yields;
+
+  /** The log's last entry may be one that took the ceiling back. */
+  private boolean ceilingWithdrawn;
+
   /** The last that the log was told of. */
   private long era;
 
-  Proposer(Lane lane, Clock wall, ReplicatedLog log, ShardState state, long term) {
+  Proposer(Lane lane, Clock wall, ReplicatedLog log, ShardState state, long term, long inherited) {
     Progress start = state.progress();
     stages = state.stages;
     this.lane = lane;
@@ -101,13 +120,48 @@ final class Proposer {
     this.log = log;
     this.term = term;
     issuer = start.getShard().getId();
-    ceiling = Math.max(start.getCeiling(), start.getMayRest() ? log.votersCeiling() : 0);
+    ceiling = inherited;
     era = start.getEra();
     forkPoint = start.getClosed();
     clock = Math.max(start.getClosed(), ceiling);
     lastEntryNanos = lane.nanos() - IDLE_ENTRY_MILLIS * 1_000_000;
     keepAlive();
     lane.onMultipleOf(REST_MILLIS_MAX, this::interruptRest);
+  }
+
+  /**
+   * For a member that has just been elected: at or above all that earlier leaders have promised.
+   */
+  static long inheritedCeiling(Progress start, ReplicatedLog log) {
+    return Math.max(start.getCeiling(), start.getMayRest() ? log.votersCeiling() : 0);
+  }
+
+  /**
+   * Whether a term that began now would stamp ahead of the clock, and so above what other shards
+   * commit later.
+   */
+  static boolean wouldStartAhead(Clock wall, long inherited) {
+    long lead = inherited - wall.now();
+    return lead > Stamps.MILLISECOND && lead <= START_WAIT_MAX;
+  }
+
+  /** Runs work that starts another leader, under entries without a ceiling for it to wait for. */
+  void yielding(Runnable work) {
+    yields++;
+    try {
+      work.run();
+    } finally {
+      yields--;
+    }
+  }
+
+  /** Whether every later leader starts above the applied ceiling, and that of the last rest. */
+  boolean ceilingHolds() {
+    return !ceilingWithdrawn;
+  }
+
+  boolean hasPassed(long time) {
+    return wall.isAgreed() && wall.now() > time;
   }
 
   long term() {
@@ -223,7 +277,12 @@ final class Proposer {
   }
 
   void oldestApplied() {
-    inFlight.remove().applied().complete(Done.DONE);
+    Proposal oldest = inFlight.remove();
+    ceilingWithdrawn =
+        ceilingWithdrawn
+            && (oldest.withdrawsCeiling()
+                || inFlight.stream().anyMatch(Proposal::withdrawsCeiling));
+    oldest.applied().complete(Done.DONE);
     flushSoon();
   }
 
@@ -267,7 +326,12 @@ final class Proposer {
   }
 
   private void tryToRest() {
-    if (!resting && lastMayRest && isIdle() && era == wall.era() && !stages.inUse()) {
+    if (!resting
+        && !ceilingWithdrawn
+        && lastMayRest
+        && isIdle()
+        && era == wall.era()
+        && !stages.inUse()) {
       resting = log.rest(this::restEnded);
     }
   }
@@ -370,9 +434,14 @@ final class Proposer {
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
     long now = wall.now();
-    ceiling = Math.max(ceiling, Math.max(now + CEILING_LEAD, closed + CEILING_LEAD_MIN));
+    long lead = open.getCommandsCount() > 0 ? BUSY_CEILING_LEAD : CEILING_LEAD;
+    ceiling = Math.max(ceiling, Math.max(now + lead, closed + CEILING_LEAD_MIN));
+    ceilingWithdrawn |= yields > 0;
     Entry entry =
-        open.setClosed(closed).setCeiling(ceiling).setAhead(Math.max(0, closed - now)).build();
+        open.setClosed(closed)
+            .setCeiling(yields > 0 ? closed : ceiling)
+            .setAhead(Math.max(0, closed - now))
+            .build();
     lastEntryNanos = lane.nanos();
     lastMayRest = entry.getMayRest();
     inFlight.add(new Proposal(entry, openApplied));

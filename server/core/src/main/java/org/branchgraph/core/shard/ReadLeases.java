@@ -75,6 +75,7 @@ final class ReadLeases {
   private boolean isAsNewAs(Contention turnedBack) {
     return turnedBack.hasSpan()
         && replica.holds(Keys.position(layer, turnedBack.getSpan().getFrom()))
+        && leader.proposer.ceilingHolds()
         && replica.state.progress().getCeiling() > turnedBack.getStamp();
   }
 

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** This node's copy of one shard. It lives on one lane. */
 public final class Replica implements StateMachine {
   private static final long REPLAY_MILLIS = 4000;
+  private static final long LAST_ENTRY_MILLIS = 200;
+  private static final long START_POLL_MILLIS = 10;
 
   final Lane lane;
   final Store store;
@@ -56,6 +58,10 @@ public final class Replica implements StateMachine {
   private @Nullable ReplicatedLog log;
   private @Nullable Leader leader;
   private @Nullable String leadingNode;
+
+  /** The term in which it is elected but does not lead yet; else 0. */
+  private long electedFor;
+
   private final long openedNanos;
   private Runnable elected = () -> {};
   private int restores;
@@ -142,6 +148,18 @@ public final class Replica implements StateMachine {
 
   public boolean isLeader() {
     return leader != null;
+  }
+
+  /** Waits until the member has been told to take over. */
+  public void handOver(Member successor) {
+    Proposer proposer = requireLeader().proposer;
+    proposer.yielding(
+        () -> {
+          // The log takes no entry during the transfer. Without this one the successor only starts
+          // later.
+          proposer.nextEntry().endsBy(lane.deadline(LAST_ENTRY_MILLIS));
+          log().transferLeadership(successor).await();
+        });
   }
 
   public Horizon horizon() {
@@ -280,8 +298,20 @@ public final class Replica implements StateMachine {
   @Override
   public void lead(long term) {
     follow(null);
+    electedFor = term;
+    takeOffice(term, Proposer.inheritedCeiling(state.progress(), log()));
+  }
+
+  private void takeOffice(long term, long ceiling) {
+    if (electedFor != term) {
+      return;
+    } else if (Proposer.wouldStartAhead(clock, ceiling)) {
+      lane.schedule(START_POLL_MILLIS, () -> takeOffice(term, ceiling));
+      return;
+    }
+    electedFor = 0;
     locks.forgetDecisions();
-    leader = new Leader(this, new Proposer(lane, clock, log(), state, term));
+    leader = new Leader(this, new Proposer(lane, clock, log(), state, term, ceiling));
     lane.execute(elected);
   }
 
@@ -289,6 +319,7 @@ public final class Replica implements StateMachine {
   public void follow(@Nullable String node) {
     Leader former = leader;
     leader = null;
+    electedFor = 0;
     leadingNode = node;
     if (former != null) {
       former.proposer.end();

@@ -224,10 +224,15 @@ public final class ReplicaReads {
     Reads reads = request.getReads();
     List<Span> spans = Span.of(reads.getSpansList());
     replica.rows.prefetch(layer, spans);
-    awaitSettled(layer, spans, request.getStamp());
+    if (request.getLatest()) {
+      replica.log().confirmLead().await();
+    }
+    long stamp = request.getLatest() ? new ReadLeases(replica, layer).latest() : request.getStamp();
+    awaitSettled(layer, spans, stamp);
     replica.requireHolds(Footprint.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
-    if (LayerScan.changed(replica, layer, reads, request.getStamp())) {
+    // A prepare that was waited for may have been decided at a higher stamp.
+    if (LayerScan.changed(replica, layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp)) {
       throw CONFLICT.because("another commit changed what this transaction read; run it again");
     }
   }
@@ -267,8 +272,11 @@ public final class ReplicaReads {
     if (stamp <= replica.state.closed()) {
       return true;
     }
-    replica.requireLeader().proposer.advance(stamp);
-    return stamp <= replica.state.progress().getCeiling() || stamp <= replica.log().ceilingAtRest();
+    Proposer proposer = replica.requireLeader().proposer;
+    proposer.advance(stamp);
+    return proposer.ceilingHolds()
+        && (stamp <= replica.state.progress().getCeiling()
+            || stamp <= replica.log().ceilingAtRest());
   }
 
   private Locks.@Nullable Hold pendingAt(Footprint read, long stamp) {

@@ -15,6 +15,8 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
 /**
@@ -25,6 +27,9 @@ import org.branchgraph.core.store.Store;
 final class Stages {
   /** An open stage whose gateway has been silent for twice as long is ended. */
   private static final long LEASE = 30 * Stamps.SECOND;
+
+  /** Commits wait while they are compared. */
+  private static final int GUARDS_COMPARED_MAX = 10_000;
 
   private final Store store;
   private final MetaKeys keys;
@@ -113,13 +118,33 @@ final class Stages {
         || store.get(Column.META, keys.guard(stage.getId(), write.key())) != null;
   }
 
-  /** The layer's other open stages end, since they may rest on any of its records. */
+  /** Ends the layer's other open stages that may rest on its records. */
   void commit(long id, long stamp, Batch batch) {
     Stage stage = stages.get(id);
-    // It is gone if its layer has been erased.
+    // The leader found it open, and since then only the erasing of its layer can have ended it.
     if (stage != null && stage.getPhase() == Stage.Phase.OPEN) {
       put(stage.toBuilder().setPhase(Stage.Phase.COMMITTED).setStamp(stamp), batch);
-      abandonAll(stage.getLayer(), batch);
+      in(Stage.Phase.OPEN, stage.getLayer()).stream()
+          .filter(other -> other.getCollector() || mayGuardRecordsOf(other, stage))
+          .forEach(other -> abandon(other, batch));
+    }
+  }
+
+  private boolean mayGuardRecordsOf(Stage guarding, Stage written) {
+    KeyRange range = keys.guards(guarding.getId());
+    try (Cursor guards = store.scan(range);
+        Cursor records = store.scan(keys.allStaged(written.getId()))) {
+      for (int seen = 0; guards.valid() && seen < GUARDS_COMPARED_MAX; guards.next(), seen++) {
+        ByteString entity = ByteString.copyFrom(guards.key()).substring(range.from().length);
+        byte[] first = keys.stagedRecord(written.getId(), entity);
+        records.seek(first);
+        if (!records.valid()) {
+          return false;
+        } else if (ByteString.copyFrom(records.key()).startsWith(ByteString.copyFrom(first))) {
+          return true;
+        }
+      }
+      return guards.valid();
     }
   }
 

@@ -5,7 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.branchgraph.core.runtime.Stamps;
 
-/** By how much a shard's stamps ran ahead of the clock, as they do after an election. */
+/** By how much a shard's stamps ran ahead of the clock, as they can when that was set back. */
 final class StampLeads {
   /** Leads are rounded up to this, which keeps the map small. */
   private static final long STEP = 50 * Stamps.MILLISECOND;

@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.CacheMiss;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what a commit has read, and what it expects to exist, with what a leader has applied.
@@ -57,16 +58,18 @@ final class Validation {
     return false;
   }
 
-  void requireChecksHold() {
+  /** Why the commit is to be refused; null if its checks hold. */
+  @Nullable Failure failedCheck() {
     for (int i = 0; i < request.getChecksCount(); i++) {
       Check check = request.getChecks(i);
       if ((check.hasRoom() ? existsWithRoom(check) : exists(check)) != check.getExists()) {
         String id = Keys.entity(check.getKey());
-        throw check.getExists()
+        return check.getExists()
             ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
             : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
       }
     }
+    return null;
   }
 
   private boolean exists(Check check) {

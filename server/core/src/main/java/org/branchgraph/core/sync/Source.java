@@ -77,8 +77,8 @@ final class Source {
   }
 
   /**
-   * A shard's stamps can run ahead of the clock, as after an election. A mirror never goes back, so
-   * the next branch of a name, on whatever shard, must not be sent at a lower stamp than this one.
+   * A shard's stamps can run ahead of the clock. A mirror never goes back, so the next branch of a
+   * name, on whatever shard, must not be sent at a lower stamp than this one.
    */
   private void awaitClock(List<NamedSnapshot> goals) {
     long stamp = ownStamp(gateway.catalog().view(), goals);

@@ -1,7 +1,10 @@
 package org.branchgraph.core.transaction;
 
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Span;
@@ -49,6 +52,17 @@ final class BranchReader {
       present = row != null && row.getForkedAt() == opened.getForkedAt() ? row : opened;
     }
     return present;
+  }
+
+  /**
+   * For after a read. An open snapshot keeps a deleted branch's records, but not a purged one's.
+   */
+  void requireUnerased() {
+    CatalogView map = catalog.view();
+    Branch row = BranchRef.of(opened).in(map);
+    if (row == null || (row.getDeletedAt() != 0 && row.getDeletedAt() < map.horizon())) {
+      throw EXPIRED.because("the branch was deleted, and its records are gone");
+    }
   }
 
   GetRequest.Builder own(long stamp, int limit, boolean content) {

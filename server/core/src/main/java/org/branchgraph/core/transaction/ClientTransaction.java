@@ -1,10 +1,12 @@
 package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves the requests of one client's transaction, within that client's rights and limits. */
 final class ClientTransaction {
 
+  private static final int LATE_COMMITS_MAX = 2;
+
   final long beganNanos;
 
   private final Transactions transactions;
@@ -38,6 +42,7 @@ final class ClientTransaction {
   private @Nullable GraphReader reader;
 
   private int edits;
+  private int lateCommits;
   private long bytes;
   private boolean endsAfterProps;
   private boolean busy;
@@ -61,6 +66,10 @@ final class ClientTransaction {
     account = heap.open();
   }
 
+  boolean wasLate() {
+    return lateCommits > 0;
+  }
+
   boolean isOver() {
     return over;
   }
@@ -73,7 +82,10 @@ final class ClientTransaction {
     }
   }
 
-  void serve(Request request, Deadline deadline, ReplyDraft reply) {
+  /**
+   * @param late its sender may have given up, so a commit is made only if it is sent again
+   */
+  void serve(Request request, boolean late, Deadline deadline, ReplyDraft reply) {
     if (busy) {
       throw INVALID_ARGUMENT.because("a transaction takes one request at a time");
     }
@@ -89,9 +101,12 @@ final class ClientTransaction {
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
       open.setDeadline(deadline.chargedTo(requests));
       buffer(open, request, weight);
+      if (!request.getSnapshotUnseen()) {
+        open.pinSnapshot();
+      }
       open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
       // Read afterwards: a rollback may end the transaction while the operation waits.
-      over = operate(open, request, reply) || over;
+      over = operate(open, request, late, reply) || over;
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(open.snapshotAgeMillis()));
     } catch (RuntimeException failure) {
       over = true;
@@ -163,7 +178,7 @@ final class ClientTransaction {
   }
 
   /** Returns whether that ended the transaction. */
-  private boolean operate(Transaction open, Request request, ReplyDraft reply) {
+  private boolean operate(Transaction open, Request request, boolean late, ReplyDraft reply) {
     boolean complete = true;
     switch (request.getOperationCase()) {
       case GET -> {
@@ -185,7 +200,7 @@ final class ClientTransaction {
         complete = FrameReader.isLast(page);
       }
       case COMMIT -> {
-        return commit(open, request.getCommit().getId(), reply);
+        return commit(open, request.getCommit(), late, reply);
       }
       case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}
     }
@@ -199,12 +214,18 @@ final class ClientTransaction {
     return endsAfterProps && answer.propsCursor().isEmpty();
   }
 
-  private boolean commit(Transaction open, CommitId id, ReplyDraft reply) {
+  private boolean commit(Transaction open, Commit commit, boolean late, ReplyDraft reply) {
+    CommitId id = commit.getId();
     if (edits > 0) {
-      views.requirePast(id.getSent());
+      open.follow(commit.getOwnLast());
+      views.awaitPast(id.getSent(), open.deadline());
       open.actFor(caller);
     }
-    long stamp = open.commit(Attempt.withoutUnknownFields(id));
+    if (late && edits > 0 && ++lateCommits > LATE_COMMITS_MAX) {
+      throw UNAVAILABLE.because("the commit took too long to reach its node; try again");
+    }
+    long stamp =
+        late && edits > 0 ? Transaction.UNFINISHED : open.commit(Attempt.withoutUnknownFields(id));
     if (stamp == Transaction.UNFINISHED) {
       reply.more().setCommitted(Committed.newBuilder().setUnfinished(true));
     } else {

@@ -16,9 +16,11 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Outcomes;
@@ -39,6 +41,7 @@ final class Committer {
   private static final long PART_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
 
   private final Router router;
+  private final Clock clock;
   private final Outcomes outcomes;
   private final ReplicaRoom room;
   private final Deadline deadline;
@@ -46,14 +49,16 @@ final class Committer {
   private int unanswered;
 
   /** What all of a lane's commits share. */
-  record Factory(Router router, Outcomes outcomes, ReplicaRoom room) {
+  record Factory(Router router, Clock clock, Outcomes outcomes, ReplicaRoom room) {
     Committer until(Deadline deadline) {
-      return new Committer(router, outcomes, room, deadline);
+      return new Committer(router, clock, outcomes, room, deadline);
     }
   }
 
-  private Committer(Router router, Outcomes outcomes, ReplicaRoom room, Deadline deadline) {
+  private Committer(
+      Router router, Clock clock, Outcomes outcomes, ReplicaRoom room, Deadline deadline) {
     this.router = router;
+    this.clock = clock;
     this.outcomes = outcomes;
     this.room = room;
     this.deadline = deadline;
@@ -66,6 +71,9 @@ final class Committer {
   long commit(CommitRequest.Builder whole, Caller author) {
     whole.setToken(author.token());
     for (int tries = 0; ; tries++) {
+      if (clock.isAgreed()) {
+        whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
+      }
       try {
         return router.routed(
             deadline,
@@ -127,10 +135,7 @@ final class Committer {
     }
     return leaders.length == 1 && replies.getFirst().settle() == null
         ? replies.getFirst().await().getStamp()
-        : conclude(
-            new Attempt(parts.getFirst().request().getId(), attempts),
-            parts.stream().map(Share::shard).toList(),
-            replies);
+        : conclude(parts, replies);
   }
 
   private static List<Share> requireSmallEnough(List<Share> parts) {
@@ -145,16 +150,22 @@ final class Committer {
     return parts;
   }
 
-  private long conclude(Attempt attempt, List<Integer> shards, List<Promise<Stamped>> replies) {
+  private long conclude(List<Share> parts, List<Promise<Stamped>> replies) {
+    Attempt attempt = new Attempt(parts.getFirst().request().getId(), attempts);
+    List<Integer> shards = parts.stream().map(Share::shard).toList();
     long stamp = 0;
     Failure refusal = null;
+    Failure readsUnchecked = null;
     List<Integer> involved = new ArrayList<>(shards.size());
     boolean unknown = false;
     for (int i = 0; i < replies.size(); i++) {
       Failure failure = replies.get(i).settle();
+      if (failure != null && !isVerdict(failure) && parts.get(i).request().getReadsCount() > 0) {
+        readsUnchecked = failure;
+      }
       if (failure == null) {
         stamp = Math.max(stamp, replies.get(i).await().getStamp());
-      } else if (failure.kind() == NO_REPLY || failure.kind() == INTERNAL) {
+      } else if (isSilence(failure)) {
         unknown = true;
       } else {
         boolean tellsMore = refusal == null || refusal.isTransient() || failure.kind() == CONFLICT;
@@ -165,7 +176,11 @@ final class Committer {
     }
     if (refusal != null) {
       outcomes.announce(attempt.decided(0), involved);
-      throw refusal;
+      if (readsUnchecked == null || refusal.isTransient() || refusal.kind() == CONFLICT) {
+        throw refusal;
+      }
+      // An edit that failed because of a stale read deserves another run, not an error.
+      throw isSilence(readsUnchecked) ? lostWithLeader() : readsUnchecked;
     } else if (unknown) {
       return settle(attempt, shards);
     } else if (shards.size() > 1) {
@@ -185,8 +200,21 @@ final class Committer {
               .formatted(failure.getMessage()));
     }
     if (stamp == 0) {
-      throw WRONG_REPLICA.because("the commit was lost with its shard's leader; try again");
+      throw lostWithLeader();
     }
     return stamp;
+  }
+
+  private static boolean isSilence(Failure failure) {
+    return failure.kind() == NO_REPLY || failure.kind() == INTERNAL;
+  }
+
+  /** A shard gives one only once it has checked its part of the reads. */
+  private static boolean isVerdict(Failure failure) {
+    return !failure.isTransient() && !isSilence(failure);
+  }
+
+  private static Failure lostWithLeader() {
+    return WRONG_REPLICA.because("the commit was lost with its shard's leader; try again");
   }
 }

@@ -105,9 +105,13 @@ final class EntityDraft {
    * entity.
    */
   Version unchangedRecord() {
-    ByteString key = Keys.prop(id, UNLIKELY_NAME);
+    ByteString key = unchangedKey(id);
     ByteString value = setSince.get(key);
     return value == null ? Records.tombstone(key) : Records.of(key, value);
+  }
+
+  static ByteString unchangedKey(String id) {
+    return Keys.prop(id, UNLIKELY_NAME);
   }
 
   /** Gives it the type, and returns the header to write, which shares the bytes of its props. */

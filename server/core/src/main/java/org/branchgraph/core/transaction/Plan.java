@@ -6,7 +6,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -98,6 +100,9 @@ final class Plan {
   private long deleteBytes = DELETE_BYTES;
   private @Nullable PropOperations operations;
 
+  /** If present, the only props whose stored values the writes depend on, by entity. */
+  private @Nullable SetMultimap<String, ByteString> propsDependedOn;
+
   private record Draft(EntityDraft entity, long weight) {}
 
   private Plan(RecordSource source, boolean binding, Work work, LongConsumer memory) {
@@ -124,6 +129,25 @@ final class Plan {
   /** Leaves the conditions, and the adds that they can take, to these. A preview has none. */
   void delegateTo(PropOperations delegate) {
     operations = delegate;
+  }
+
+  /**
+   * For a plan of these steps whose last try met another writer. Its puts write all that they are
+   * given, so that it does not conflict with writes to props again.
+   */
+  void dependOnLittle(List<Step> steps) {
+    SetMultimap<String, ByteString> props = LinkedHashMultimap.create();
+    for (Step step : steps) {
+      work.step(0);
+      if (step instanceof UserEdit(Edit edit) && entityReadBy(edit) instanceof String id) {
+        edit.getAdd().getPropsList().forEach(prop -> props.put(id, Keys.prop(id, prop.getName())));
+        if (edit.getAdd().getPropsCount() + edit.getPut().getPropsCount() == 0) {
+          props.put(id, EntityDraft.unchangedKey(id));
+        }
+      }
+    }
+    work.take(2L * Weights.ENTRY * props.size());
+    propsDependedOn = props;
   }
 
   void addTo(CommitRequest.Builder request, RecordSource inherited) {
@@ -237,7 +261,12 @@ final class Plan {
       draft = new Draft(entity, records.bytes() + Weights.ENTRY * (2L + entity.propCount()));
       work.take(draft.weight());
       drafts.put(id, draft);
-      subject(id).addPropBytes(records.bytes());
+      Subject subject = subject(id);
+      subject.addPropBytes(records.bytes());
+      if (propsDependedOn != null && subject.exists == null && entity.exists()) {
+        // Its props may grow before the commit, so the leader must see that there is room.
+        subject.expected = true;
+      }
     }
     see(id, draft.entity().exists());
     return draft.entity();
@@ -258,7 +287,17 @@ final class Plan {
       Page page = pages.next();
       if (!page.isUnread(span)) {
         fetched.put(span, page);
+        narrow(span);
       }
+    }
+  }
+
+  private void narrow(Span span) {
+    String id = Keys.entity(span.getFrom());
+    if (propsDependedOn != null && span.equals(body(id))) {
+      List<Span> parts = new ArrayList<>(List.of(Spans.of(Keys.header(id))));
+      propsDependedOn.get(id).forEach(key -> parts.add(Spans.of(key)));
+      source.narrow(span, parts);
     }
   }
 
@@ -462,6 +501,7 @@ final class Plan {
       create(wanted);
       return;
     }
+    boolean writesAll = propsDependedOn != null;
     List<Version> changes = new ArrayList<>();
     if (!wanted.getType().isEmpty() && !wanted.getType().equals(entity.type())) {
       changes.add(entity.retype(wanted.getType()));
@@ -470,16 +510,16 @@ final class Plan {
         .forEach(
             (name, value) -> {
               work.step(0);
-              if (!entity.has(name, value)) {
+              if (writesAll || !entity.has(name, value)) {
                 changes.add(Records.of(Keys.prop(id, name), value));
               }
             });
-    if (wanted.getKept() && !entity.isKept()) {
+    if (wanted.getKept() && (writesAll || !entity.isKept())) {
       changes.add(Records.kept(id, true));
     }
     if (!wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
-      if (!content.getValue().equals(entity.contentRef())) {
+      if (writesAll || !content.getValue().equals(entity.contentRef())) {
         changes.add(content);
       }
     }

@@ -24,6 +24,9 @@ interface RecordSource {
   /** One page for each span. */
   List<Page> read(List<Span> spans);
 
+  /** Of a span that was just read, only these parts need still hold at the commit. */
+  default void narrow(Span read, List<Span> parts) {}
+
   /** Told when so many bytes of one entity's records are held together. */
   default void hold(long bytes) {}
 

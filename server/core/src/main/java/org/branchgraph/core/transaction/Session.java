@@ -17,6 +17,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.runtime.SteadyMap;
 
 /**
@@ -27,6 +28,8 @@ public final class Session {
   private static final long TRANSACTION_NANOS_MAX = TimeUnit.HOURS.toNanos(24);
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
+  private static final long TRAVEL_MILLIS_MAX = 2000;
+  private static final long STANDSTILL_MILLIS_MIN = 1000;
   private static final int BUSY_REQUESTS = 48;
   private static final int BATCH_BYTES = 1 << 20;
 
@@ -83,6 +86,12 @@ public final class Session {
       return;
     }
     heardNanos = lane.nanos();
+    // They may have lain in the network, or in this node while it was frozen.
+    long travelledMillis =
+        requests.getNow() > 0 ? (clock.now() - requests.getNow()) / Stamps.MILLISECOND : 0;
+    if (travelledMillis < -STANDSTILL_MILLIS_MIN) {
+      clock.doubt();
+    }
     if (requests.getRequestsCount() == 0) {
       greet();
     } else {
@@ -90,7 +99,7 @@ public final class Session {
       lane.pace().noteClient(urgency, requests.getRequestsCount());
     }
     for (int i = 0; i < requests.getRequestsCount(); i++) {
-      line.add(requests.getRequests(i));
+      line.add(requests.getRequests(i), Math.max(0, travelledMillis));
     }
     line.whenStarted(started);
   }
@@ -104,7 +113,7 @@ public final class Session {
     open.clear();
   }
 
-  private void start(Request request, long waitedMillis) {
+  private void start(Request request, long travelledMillis, long waitedMillis) {
     if (request.hasRollback()) {
       ClientTransaction abandoned = open.remove(request.getTransaction());
       if (abandoned != null) {
@@ -121,7 +130,12 @@ public final class Session {
     }
     inFlight++;
     admission.beginRequest();
-    lane.spawn(() -> serve(request, millisLeft))
+    long travelled = request.hasCommit() ? travelledMillis : 0;
+    ClientTransaction known = open.get(request.getTransaction());
+    // A client that has sent its commit again was alive just now, on a link that may be slow.
+    long limit = known != null && known.wasLate() ? millisLeft : TRAVEL_MILLIS_MAX;
+    boolean late = travelled > Math.min(limit, millisLeft / 2);
+    lane.spawn(() -> serve(request, late, late ? millisLeft : millisLeft - travelled))
         .onDone(
             done -> {
               inFlight--;
@@ -134,7 +148,7 @@ public final class Session {
             });
   }
 
-  private ReplyDraft serve(Request request, long millis) {
+  private ReplyDraft serve(Request request, boolean late, long millis) {
     Deadline deadline = lane.deadline(millis).abandonedWhen(isClosed);
     ReplyDraft reply = new ReplyDraft(request.getId());
     if (request.hasResolve()) {
@@ -145,7 +159,7 @@ public final class Session {
     }
     ClientTransaction transaction = transactionOf(request);
     try {
-      transaction.serve(request, deadline, reply);
+      transaction.serve(request, late, deadline, reply);
     } finally {
       if (transaction.isOver()) {
         open.remove(request.getTransaction(), transaction);

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
-import java.util.function.ObjLongConsumer;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Lane;
 
@@ -18,7 +17,13 @@ import org.branchgraph.core.runtime.Lane;
 final class StartQueue {
   private static final int STARTS_PER_ROUND = 64;
 
-  private record Waiting(Request request, long sinceNanos, Runnable afterwards) {}
+  interface Starter {
+    /** It is told how long the request took to reach the node, and how long it has waited here. */
+    void start(Request request, long travelledMillis, long waitedMillis);
+  }
+
+  private record Waiting(
+      Request request, long travelledMillis, long sinceNanos, Runnable afterwards) {}
 
   private static final Runnable NOTHING = () -> {};
 
@@ -50,33 +55,33 @@ final class StartQueue {
         turns.add(line);
       }
       countStart();
-      line.starter.accept(next.request(), (lane.nanos() - next.sinceNanos()) / 1_000_000);
+      line.starter.start(
+          next.request(), next.travelledMillis(), (lane.nanos() - next.sinceNanos()) / 1_000_000);
       next.afterwards().run();
     }
   }
 
   /** One session's requests. */
   final class Line {
-    private final ObjLongConsumer<Request> starter;
+    private final Starter starter;
     private final Deque<Waiting> waiting = new ArrayDeque<>(1);
     private final LongSet transactions = new LongOpenHashSet(0);
 
-    /** The starter is told how many milliseconds the request has waited. */
-    Line(ObjLongConsumer<Request> starter) {
+    Line(Starter starter) {
       this.starter = starter;
     }
 
-    void add(Request request) {
+    void add(Request request, long travelledMillis) {
       if (!request.hasBegin() && !transactions.contains(request.getTransaction())) {
-        starter.accept(request, 0);
+        starter.start(request, travelledMillis, 0);
       } else if (startsLeft > 0) {
         countStart();
-        starter.accept(request, 0);
+        starter.start(request, travelledMillis, 0);
       } else {
         if (waiting.isEmpty()) {
           turns.add(this);
         }
-        waiting.add(new Waiting(request, lane.nanos(), NOTHING));
+        waiting.add(new Waiting(request, travelledMillis, lane.nanos(), NOTHING));
         transactions.add(request.getTransaction());
       }
     }
@@ -87,7 +92,7 @@ final class StartQueue {
       if (last == null) {
         task.run();
       } else if (NOTHING.equals(last.afterwards())) {
-        waiting.add(new Waiting(last.request(), last.sinceNanos(), task));
+        waiting.add(new Waiting(last.request(), last.travelledMillis(), last.sinceNanos(), task));
       } else {
         // The batch added nothing to the line.
         waiting.add(last);

@@ -185,13 +185,17 @@ final class StrongSnapshot implements Snapshot {
 
   private void moveTo(long target, Deadline deadline) {
     if (target > stamp) {
-      requireUnchangedUntil(target, deadline);
+      requireUnchanged(RefreshRequest.newBuilder().setStamp(target), deadline);
       stamp = Math.max(target, layers.branch().getForkedAt());
     }
   }
 
-  /** Fails with {@code CONFLICT} if what was read has a version above the snapshot by then. */
-  void requireUnchangedUntil(long target, Deadline deadline) {
+  /** Fails with {@code CONFLICT} if any commit so far has changed what was read. */
+  void requireUnchanged(Deadline deadline) {
+    requireUnchanged(RefreshRequest.newBuilder().setLatest(true), deadline);
+  }
+
+  private void requireUnchanged(RefreshRequest.Builder until, Deadline deadline) {
     if (read.isEmpty()) {
       return;
     }
@@ -201,20 +205,17 @@ final class StrongSnapshot implements Snapshot {
         map -> {
           List<Promise<?>> checks = new ArrayList<>();
           Participants.split(map, layer, reads())
-              .forEach((shard, part) -> checks.add(refresh(shard, part, target, deadline)));
+              .forEach(
+                  (shard, part) ->
+                      checks.add(
+                          refresh(shard, until.setLayer(layer).setReads(part).build(), deadline)));
           rechecks += checks.size();
           checks.forEach(Promise::await);
           return checks;
         });
   }
 
-  private Promise<?> refresh(int shard, Reads part, long target, Deadline deadline) {
-    RefreshRequest request =
-        RefreshRequest.newBuilder()
-            .setLayer(layers.branch().getId())
-            .setReads(part)
-            .setStamp(target)
-            .build();
+  private Promise<?> refresh(int shard, RefreshRequest request, Deadline deadline) {
     return router
         .lane()
         .spawn(() -> router.leaderCall(shard, ShardCalls.REFRESH, request, deadline));
@@ -236,6 +237,13 @@ final class StrongSnapshot implements Snapshot {
       readAll = true;
       read.clear();
       read.add(Spans.all());
+    }
+  }
+
+  /** See {@link RecordSource#narrow}. */
+  void narrow(Span whole, List<Span> parts) {
+    if (read.remove(whole)) {
+      read.addAll(parts);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,6 +68,7 @@ public final class Transaction extends Bag.Member {
   private @Nullable Plan preview;
 
   private int previewed;
+  private long previewReadAt;
   private int stepsSeen = Integer.MAX_VALUE;
   private @Nullable LargeDelete largeDelete;
   private int largeDeletes;
@@ -76,6 +78,7 @@ public final class Transaction extends Bag.Member {
   private long committedAt;
   private Caller author = Caller.SYSTEM;
   private long mirrorAgeMillis;
+  private long ownLastAtCommit;
   private final Work work;
 
   /** Pays for what outlasts a request. */
@@ -147,31 +150,52 @@ public final class Transaction extends Bag.Member {
 
   /** One page of live records for each span, with this transaction's own writes. */
   public List<Page> read(List<Span> spans, int limit, boolean content) {
-    if (previewed < steps.size()) {
-      if (preview == null) {
-        previewMemory = lasting.forRequest();
-        preview =
-            Plan.preview(
-                RecordSource.paidBy(work, wanted -> readUnswept(wanted, 0, false)),
-                work,
-                previewMemory);
-      }
-      preview.add(steps.subList(previewed, steps.size()));
-      previewed = steps.size();
+    if (spans.isEmpty()) {
+      return List.of();
     }
-    List<Page> pages = spans.isEmpty() ? List.of() : readUnswept(spans, limit, content);
-    if (preview == null) {
+    if (snapshot instanceof StrongSnapshot) {
+      payForReadSet(spans);
+    }
+    List<Page> pages = unswept(snapshot.read(spans, limit, content, deadline()));
+    layers.requireUnerased();
+    if (steps.isEmpty()) {
       return pages;
     }
+    WriteSet writes = preview().writes();
     List<Page> edited = new ArrayList<>(pages.size());
     for (Page page : pages) {
-      edited.add(preview.writes().over(spans.get(edited.size()), page, stepsSeen));
+      edited.add(writes.over(spans.get(edited.size()), page, stepsSeen));
     }
     return edited;
   }
 
+  /**
+   * What the edits depend on does not count as read: if it shapes an answer, that answer's own
+   * spans have it. So nothing stops a strong snapshot from moving past a change to it.
+   */
+  private Plan preview() {
+    if (previewReadAt != 0 && previewReadAt < snapshot.stamp()) {
+      dropPreview();
+    }
+    if (preview == null) {
+      previewMemory = lasting.forRequest();
+      preview = Plan.preview(RecordSource.paidBy(work, this::readForPreview), work, previewMemory);
+    }
+    if (previewed < steps.size()) {
+      preview.add(steps.subList(previewed, steps.size()));
+      previewed = steps.size();
+    }
+    return preview;
+  }
+
+  private List<Page> readForPreview(List<Span> spans) {
+    previewReadAt = snapshot.stamp();
+    return unswept(readAtSnapshot(spans));
+  }
+
   private void dropPreview() {
     preview = null;
+    previewReadAt = 0;
     previewed = 0;
     previewMemory.close();
   }
@@ -181,11 +205,7 @@ public final class Transaction extends Bag.Member {
     stepsSeen = count;
   }
 
-  private List<Page> readUnswept(List<Span> spans, int limit, boolean content) {
-    if (snapshot instanceof StrongSnapshot) {
-      payForReadSet(spans);
-    }
-    List<Page> pages = snapshot.read(spans, limit, content, deadline());
+  private List<Page> unswept(List<Page> pages) {
     return swept.isEmpty()
         ? pages
         : pages.stream().map(page -> Pages.retain(page, this::isUnswept)).toList();
@@ -261,6 +281,7 @@ public final class Transaction extends Bag.Member {
     long before = account.used();
     for (int retries = 0; ; retries++) {
       Basis basis = new Basis(retries);
+      boolean planned = false;
       try {
         account.giveBack(account.used() - before);
         CommitRequest.Builder request = plan(id, basis, nearLimit);
@@ -274,19 +295,26 @@ public final class Transaction extends Bag.Member {
         // The plan's own tables are garbage by now.
         account.giveBack(Math.min(account.used() - before, Weights.freedAfterPlanning(request)));
         sent = true;
+        planned = true;
         return committer.commit(request, author);
       } catch (Failure failure) {
         if (failure.kind() == Failure.Kind.NEAR_LIMIT) {
           nearLimit = true;
           continue;
         }
-        if (basis.isUnread() || failure.isTransient() || failure.kind() == OUTCOME_UNKNOWN) {
+        boolean basisOutdated =
+            failure.kind() == CONFLICT || failure.kind() == Failure.Kind.EXPIRED;
+        if (failure.isTransient()
+            || failure.kind() == OUTCOME_UNKNOWN
+            || (basisOutdated ? basis.isUnread() : planned)) {
           throw failure;
         }
         // An edit that failed because of a stale read deserves another run, not an error.
-        requireReadsHold(Math.max(basis.stamp(), snapshots.clock().now()));
+        if (snapshot instanceof StrongSnapshot strong) {
+          strong.requireUnchanged(deadline());
+        }
         // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
-        if (failure.kind() != CONFLICT && failure.kind() != Failure.Kind.EXPIRED) {
+        if (!basisOutdated) {
           throw failure;
         } else if (deadline().passed()) {
           throw UNAVAILABLE.because("other commits kept changing these entities; try again");
@@ -300,6 +328,9 @@ public final class Transaction extends Bag.Member {
     Plan plan = Plan.binding(basis, work);
     if (PropOperations.areAmong(steps)) {
       plan.delegateTo(new PropOperations(steps, !nearLimit, work));
+    }
+    if (basis.retries > 0) {
+      plan.dependOnLittle(steps);
     }
     plan.add(steps);
     CommitRequest.Builder request = request(id, plan, basis, nearLimit);
@@ -315,6 +346,21 @@ public final class Transaction extends Bag.Member {
     author = caller;
   }
 
+  /** Has it commit above a commit that its client made while it was open. */
+  void follow(long ownLast) {
+    if (ownLast != begin.getOwnLast()) {
+      snapshots.views().requireIssued(branch(), ownLast, deadline());
+      ownLastAtCommit = ownLast;
+    }
+  }
+
+  /** From now on a weak snapshot stays where it is. */
+  void pinSnapshot() {
+    if (snapshot instanceof WeakSnapshot weak) {
+      weak.pin();
+    }
+  }
+
   private LargeDelete largeDeleteFor(WriteSet writes) {
     if (largeDelete != null && largeDelete.serves(writes)) {
       return largeDelete;
@@ -325,12 +371,6 @@ public final class Transaction extends Bag.Member {
     }
     largeDelete = transactions.deleteInStage(branch(), writes);
     return largeDelete;
-  }
-
-  private void requireReadsHold(long stamp) {
-    if (snapshot instanceof StrongSnapshot strong) {
-      strong.requireUnchangedUntil(stamp, deadline());
-    }
   }
 
   private CommitRequest.Builder request(CommitId id, Plan plan, Basis basis, boolean nearLimit) {
@@ -377,6 +417,11 @@ public final class Transaction extends Bag.Member {
       work.hold(bytes);
     }
 
+    @Override
+    public void narrow(Span read, List<Span> parts) {
+      Invariants.present(reader, "a read").narrow(read, parts);
+    }
+
     boolean isUnread() {
       return reader == null || reader.oldestStamp() == Long.MAX_VALUE;
     }
@@ -394,7 +439,8 @@ public final class Transaction extends Bag.Member {
 
   /** A fork must stamp above the point that it was forked at, or it would not hide its parent. */
   private long after() {
-    return Math.max(branch().getForkedAt(), Math.max(begin.getAfter(), begin.getOwnLast()));
+    return Math.max(
+        branch().getForkedAt(), Longs.max(begin.getAfter(), begin.getOwnLast(), ownLastAtCommit));
   }
 
   /** Whether reads show the snapshot with nothing added or hidden. */

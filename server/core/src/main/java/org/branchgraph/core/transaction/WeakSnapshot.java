@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -30,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A recent stamp that a nearby replica can serve, and that holds the client's own commits. If no
  * replica within reach can, it drops back to one that they can, provided that nothing newer was
- * read. It becomes stale, which is too old or without those commits, only if the network cuts this
- * node off and the client has no other node to ask. Whatever is merely slow ends in a refusal.
+ * read and the client does not know the stamp. It becomes stale, which is too old or without those
+ * commits, only if the network cuts this node off and the client has no other node to ask. Whatever
+ * is merely slow ends in a refusal.
  *
  * <p>The clock tells the age only of commits from its own era. So a read that may lack one from
  * another era is stale, whatever its stamp.
@@ -71,6 +73,8 @@ final class WeakSnapshot implements Snapshot {
   /** The snapshot cannot drop below what was demanded, or what was seen. */
   private long lowest;
 
+  private boolean present;
+  private boolean pinned;
   private boolean droppedBack;
   private boolean mayBeStale;
   private boolean stale;
@@ -175,13 +179,18 @@ final class WeakSnapshot implements Snapshot {
     lowest = Math.max(lowest, Math.min(since, stamp));
   }
 
+  /** The client knows the stamp, if there is one yet. */
+  void pin() {
+    pinned = stamp != 0;
+  }
+
   private LayerPages readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
     boolean first = stamp == 0;
     LayerPages reply = askUntilServed(spans, limit, content, deadline);
     if (first && reply.retired()) {
       throw NoBranch.anyMore();
     } else if (first && isPresent()) {
-      views.requireLive(layers.branch(), deadline);
+      views.branch(BranchRef.of(layers.branch()), deadline);
     }
     stale |= reply.era() != era && !isPresent();
     noteAge(reply.ahead());
@@ -243,13 +252,11 @@ final class WeakSnapshot implements Snapshot {
       era = clock.era();
       takenAt = clock.now();
     }
-    long beforeMerge = layers.branch().getReadableUntil();
-    if (stamp == 0
-        && beforeMerge != 0
-        && beforeMerge >= Math.max(lowest, ownLast)
-        && layers.catalog().isInReach()) {
+    long beforeMerge = stamp == 0 ? beforeMergeUnderWay(deadline) : 0;
+    if (beforeMerge != 0 && beforeMerge >= Math.max(lowest, ownLast)) {
       // Nothing else commits until the merge is whole, so this stamp is the present.
       stamp = beforeMerge;
+      present = true;
       oldest = stamp;
       behindFence |= stamp < floor.stamp();
     } else if (stamp == 0) {
@@ -272,6 +279,17 @@ final class WeakSnapshot implements Snapshot {
             exact.spec(limit, content).build(), spans, deadline, Router.Patience.IMPATIENT);
   }
 
+  /**
+   * 0 unless the catalog itself says so: this node's copy may not know that the merge has ended.
+   */
+  private long beforeMergeUnderWay(Deadline deadline) {
+    if (layers.branch().getReadableUntil() == 0 || !layers.catalog().isInReach()) {
+      return 0;
+    }
+    layers.catalog().refresh(deadline);
+    return layers.branch().getReadableUntil();
+  }
+
   private long freshEnough() {
     long recent = takenAt - (layers.isWide() ? LAG_ON_MANY_SHARDS : LAG_ON_ONE_SHARD);
     return Longs.max(recent, runningSince, lowest, ownLast, floor.stamp());
@@ -279,7 +297,8 @@ final class WeakSnapshot implements Snapshot {
 
   private boolean dropBack(Fallbacks.Offer offer) {
     long fallback = Math.max(offer.stamp(), firstStamp(layers.branch()));
-    boolean usable = offer.stamp() != 0 && fallback >= lowest && (stamp == 0 || fallback < stamp);
+    boolean usable =
+        !pinned && offer.stamp() != 0 && fallback >= lowest && (stamp == 0 || fallback < stamp);
     boolean fresh =
         takenAt != 0 && fallback >= Longs.max(ownLast, takenAt - Liveness.LEASE, runningSince);
     boolean fenced = takenAt == 0 || fallback < floor.stamp();
@@ -299,7 +318,7 @@ final class WeakSnapshot implements Snapshot {
 
   /** Before a large merge, the stamp is the present however old it is. */
   private boolean isPresent() {
-    return !droppedBack && stamp != 0 && stamp == layers.branch().getReadableUntil();
+    return present && !droppedBack;
   }
 
   private long ageGiven(long ahead) {

@@ -16,13 +16,14 @@ import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Router;
 import org.jspecify.annotations.Nullable;
 
 /** Finds branches, and the views of them that callers ask for. */
 public final class Views {
-  /** A new leader's stamps run up to half of this ahead of the clock. */
+  /** A stamp up to this far ahead of the clock is waited for. */
   private static final long FUTURE_MAX = 3 * Stamps.SECOND;
 
   /** A stamp this near may be a real one, from before the nodes' clocks came to agree. */
@@ -152,7 +153,7 @@ public final class Views {
       }
       return View.of(catalog.view(), branch(BranchRef.of(branch), deadline), stamp);
     }
-    requirePast(stamp);
+    awaitPast(stamp, deadline);
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);
     boolean beforeRestore = isLostInRestore(catalog.view(), branch, stamp);
@@ -183,12 +184,22 @@ public final class Views {
    * is well ahead of this node's clock counts only if the branch's shards have come that far.
    */
   public void requireIssued(Branch branch, long stamp, Deadline deadline) {
-    if (stamp < 0
-        || (stamp > 0
-            && stamp > clock.now() + FUTURE_MAX
-            && stamp > latest(branch, deadline).stamp())) {
-      requirePast(stamp);
+    if (stamp != 0
+        && (stamp <= clock.now() + FUTURE_MAX || stamp > latest(branch, deadline).stamp())) {
+      awaitPast(stamp, deadline);
     }
+  }
+
+  /** For a client's stamp, which must not take a shard ahead of the clock. */
+  public void awaitPast(long stamp, Deadline deadline) {
+    requirePast(stamp);
+    for (int tries = 0; stamp > clock.now() + Stamps.MILLISECOND; tries++) {
+      deadline.backOff(tries, aheadOfClock(stamp));
+    }
+  }
+
+  private static Failure aheadOfClock(long stamp) {
+    return UNAVAILABLE.because("stamp " + stamp + " is ahead of this node's clock; try again");
   }
 
   public void requirePast(long stamp) {
@@ -199,7 +210,7 @@ public final class Views {
       // A clock that was set back knows how far only once the catalog has answered.
       long known = Math.max(clock.now(), Ages.lastHeartbeat(catalog.view()));
       if (stamp <= known + SOON || !catalog.isInReach()) {
-        throw UNAVAILABLE.because("stamp " + stamp + " is ahead of this node's clock; try again");
+        throw aheadOfClock(stamp);
       }
     }
     if (stamp <= 0 || stamp > clock.now() + FUTURE_MAX) {

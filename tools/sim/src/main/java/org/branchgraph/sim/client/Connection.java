@@ -13,6 +13,7 @@ import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.ReplyBatch;
 
 /** One session stream. Partitions do not touch it; it ends with the node, or when told to. */
@@ -27,6 +28,8 @@ final class Connection {
 
   private long lastId;
   private long now;
+  private long lastHeard;
+  private long heardNanos;
   private boolean open = true;
   private boolean draining;
 
@@ -90,8 +93,10 @@ final class Connection {
   }
 
   private void transmit(Requests requests) {
+    long reckoned =
+        now == 0 ? 0 : lastHeard + (lane.nanos() - heardNanos) / 1_000_000 * Stamps.MILLISECOND;
     if (open) {
-      onNode(end -> end.receive(requests, () -> {}));
+      onNode(end -> end.receive(requests.toBuilder().setNow(reckoned).build(), () -> {}));
     }
   }
 
@@ -111,6 +116,8 @@ final class Connection {
     lane.execute(
         () -> {
           now = Math.max(now, replies.getNow());
+          lastHeard = replies.getNow();
+          heardNanos = lane.nanos();
           draining |= replies.getDraining();
           for (Reply reply : replies.getRepliesList()) {
             Promise<Reply> caller = waiting.remove(reply.getId());

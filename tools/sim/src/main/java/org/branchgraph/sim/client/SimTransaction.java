@@ -36,6 +36,7 @@ public final class SimTransaction implements Edits {
   private @Nullable Connection connection;
   private boolean edited;
   private boolean over;
+  private boolean snapshotSeen;
   private long snapshot;
   private long snapshotAgeMillis;
 
@@ -60,6 +61,7 @@ public final class SimTransaction implements Edits {
     if (snapshot == 0) {
       send(Request.newBuilder().setGet(Get.getDefaultInstance()));
     }
+    snapshotSeen = true;
     return snapshot;
   }
 
@@ -141,10 +143,7 @@ public final class SimTransaction implements Edits {
   /** Returns the stamp. If the answer is lost it asks for the outcome, up to the timeout. */
   public long commit() {
     Connection via = connect();
-    resolve.setId(client.newCommitId(via));
-    Request.Builder request =
-        Request.newBuilder().setCommit(Commit.newBuilder().setId(resolve.getId()));
-    Reply reply = exchange(via, request);
+    Reply reply = sendCommit(via);
     if (reply != null && reply.getCommitted().getUnfinished()) {
       return commit();
     }
@@ -157,6 +156,22 @@ public final class SimTransaction implements Edits {
       return stamp;
     }
     return noteCommit(checked(reply).getCommitted().getStamp());
+  }
+
+  /** As a client that is killed once it has sent the commit. */
+  public void sendCommitAndForget() {
+    sendCommit(connect());
+  }
+
+  private @Nullable Reply sendCommit(Connection via) {
+    resolve.setId(client.newCommitId(via));
+    return exchange(
+        via,
+        Request.newBuilder()
+            .setCommit(
+                Commit.newBuilder()
+                    .setId(resolve.getId())
+                    .setOwnLast(client.lastCommit(begin.getBranch()))));
   }
 
   public boolean commitWasSent() {
@@ -204,7 +219,7 @@ public final class SimTransaction implements Edits {
       request.setBegin(
           begin.setOwnLast(Math.max(begin.getOwnLast(), client.lastCommit(begin.getBranch()))));
     }
-    request.setTransaction(number).addAllEdits(unsent);
+    request.setTransaction(number).addAllEdits(unsent).setSnapshotUnseen(!snapshotSeen);
     unsent.clear();
     Reply reply = client.exchange(via, request);
     if (reply == null || reply.hasProblem()) {

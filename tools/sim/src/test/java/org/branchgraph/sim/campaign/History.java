@@ -12,8 +12,11 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Link;
 import org.branchgraph.sim.campaign.Recorded.Level;
 import org.branchgraph.sim.campaign.Recorded.Reading;
 import org.branchgraph.sim.client.SimBranch;
@@ -27,6 +30,7 @@ import org.branchgraph.sim.model.Query;
  */
 final class History {
   static final long WEAK_LAG_MILLIS = 5000;
+  static final long CLOCK_ERROR_MILLIS = 50;
 
   /** Less what the collector and merges write, whose commits are not recorded here. */
   static final Query<Graph> EVERYTHING =
@@ -75,7 +79,9 @@ final class History {
       checkSnapshot(tx);
       checkFreshness(tx, fewShards, ranConnected.test(tx));
       checkOrderOfOwnCommits(tx);
-      checkFailedCondition(tx);
+      checkOrderOfWrites(tx);
+      checkRefusal(tx);
+      checkAgainstTheClock(tx);
     }
     for (Reflection seen : reflections) {
       requireHolds(
@@ -154,24 +160,105 @@ final class History {
     }
   }
 
-  /** A condition fails only on a state that the branch was in while the transaction ran. */
-  private void checkFailedCondition(Recorded tx) {
-    if (tx.unmetMillis == 0) {
+  /**
+   * A commit is refused only on a state that the branch was in while the transaction ran, and in
+   * which its strong reads still held.
+   */
+  private void checkRefusal(Recorded tx) {
+    if (tx.refusal == null) {
       return;
     }
-    Set<String> named =
-        tx.edits.stream().filter(Edit::hasRequire).map(Anchors::of).collect(toSet());
-    long from = 0;
+    Set<String> named = tx.edits.stream().flatMap(History::entitiesOf).collect(toSet());
+    long from = tx.level.isStrong() ? tx.snapshot : 0;
     long until = Long.MAX_VALUE;
     for (Recorded commit : commits.get(tx.branch.id())) {
-      if (commit.edits.stream().map(Anchors::of).anyMatch(named::contains)) {
-        from = commit.acknowledgedMillis < tx.beganMillis ? commit.stamp : from;
-        until = commit.beganMillis > tx.unmetMillis ? Math.min(until, commit.stamp) : until;
+      if (commit.edits.stream().flatMap(History::entitiesOf).anyMatch(named::contains)) {
+        from =
+            commit.acknowledgedMillis < tx.beganMillis && decides(commit, tx)
+                ? Math.max(from, commit.stamp)
+                : from;
+        until =
+            commit.beganMillis > tx.refusedMillis && decides(commit, tx)
+                ? Math.min(until, commit.stamp)
+                : until;
       }
     }
-    assertThat(states.get(tx.branch.id()).subMap(from, until).values())
-        .as("the states in which a condition of %s may have failed", tx)
-        .anyMatch(state -> !state.meets(tx.edits));
+    NavigableMap<Long, Graph> line = states.get(tx.branch.id());
+    assertThat(line.subMap(line.floorKey(from), Math.max(from, until)).values())
+        .as("the states in which %s may have been refused with %s", tx, tx.refusal)
+        .anyMatch(state -> refuses(state, tx) && readsHoldIn(state, tx));
+  }
+
+  private boolean decides(Recorded commit, Recorded refused) {
+    int branch = commit.branch.id();
+    return refuses(stateAt(branch, commit.stamp - 1), refused)
+        != refuses(stateAt(branch, commit.stamp), refused);
+  }
+
+  /** Its edits are checked side by side, so any of them may be the one that is reported. */
+  private static boolean refuses(Graph state, Recorded tx) {
+    if (tx.refusal == ErrorCode.CONDITION_FAILED) {
+      return !state.meets(tx.edits);
+    }
+    Graph graph = state.copy();
+    return tx.edits.stream().anyMatch(edit -> graph.apply(edit) != null);
+  }
+
+  private static boolean readsHoldIn(Graph state, Recorded tx) {
+    return !tx.level.isStrong()
+        || tx.readings.stream()
+            .filter(reading -> reading.editsBefore() == 0)
+            .allMatch(reading -> reading.answer().equals(reading.query().expect().apply(state)));
+  }
+
+  private static Stream<String> entitiesOf(Edit edit) {
+    Link link = edit.hasLink() ? edit.getLink() : edit.getUnlink();
+    return Stream.of(Anchors.of(edit), link.getTarget()).filter(id -> !id.isEmpty());
+  }
+
+  /** Whatever the clocks say, a write comes after the acknowledged writes of its record. */
+  private void checkOrderOfWrites(Recorded tx) {
+    if (tx.wrote()) {
+      Set<List<String>> written = recordsOf(tx).collect(toSet());
+      requireHolds(
+          tx,
+          tx.branch.id(),
+          tx.stamp,
+          acknowledgedBefore(tx.beganMillis)
+              .and(commit -> recordsOf(commit).anyMatch(written::contains)));
+    }
+  }
+
+  /** Those that it writes blindly. Any other write rests on a read. */
+  private static Stream<List<String>> recordsOf(Recorded tx) {
+    return tx.edits.stream()
+        .flatMap(
+            edit -> {
+              Link link = edit.hasLink() ? edit.getLink() : edit.getUnlink();
+              String id = Anchors.of(edit);
+              return switch (edit.getKindCase()) {
+                case SET ->
+                    edit.getSet().getPropsList().stream()
+                        .map(prop -> List.of(id, "prop", prop.getName()));
+                case SET_CONTENT -> Stream.of(List.of(id, "content"));
+                case KEEP, RELEASE -> Stream.of(List.of(id, "kept"));
+                case LINK, UNLINK ->
+                    Stream.of(List.of(id, link.getType(), link.getTarget(), link.getKey()));
+                default -> Stream.empty();
+              };
+            });
+  }
+
+  /** While the clocks agree, all stamps are in the order of time, and an age covers its lag. */
+  private void checkAgainstTheClock(Recorded tx) {
+    long began = tx.beganMillis - CLOCK_ERROR_MILLIS;
+    if (tx.wrote()) {
+      requireHolds(tx, tx.branch.id(), tx.stamp, acknowledgedBefore(began));
+    }
+    if (tx.snapshot != 0 && tx.level != Level.PAST) {
+      requireHolds(
+          tx, tx.branch.id(), tx.snapshot, acknowledgedBefore(began - tx.snapshotAgeMillis));
+    }
   }
 
   private void checkOrderOfOwnCommits(Recorded tx) {

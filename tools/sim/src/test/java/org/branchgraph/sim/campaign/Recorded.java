@@ -1,17 +1,22 @@
 package org.branchgraph.sim.campaign;
 
+import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
 import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
+import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
+import static org.branchgraph.api.ErrorCode.STILL_LINKED;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Query;
 import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that remembers what it sent and what it got. */
 final class Recorded implements Edits {
@@ -50,8 +55,10 @@ final class Recorded implements Edits {
   boolean commitSent;
   boolean inDoubt;
 
-  /** When it was told that a condition had failed, if it was. */
-  long unmetMillis;
+  /** What its commit was refused with, if that says something about the graph. */
+  @Nullable ErrorCode refusal;
+
+  long refusedMillis;
 
   private final World world;
   private final SimTransaction tx;
@@ -93,7 +100,12 @@ final class Recorded implements Edits {
       acknowledgedMillis = world.millis();
     } catch (ClientError error) {
       inDoubt = error.code() == OUTCOME_UNKNOWN;
-      unmetMillis = error.code() == CONDITION_FAILED ? world.millis() : 0;
+      boolean aboutAnEntity = String.valueOf(error.getMessage()).contains("entity '");
+      if (List.of(CONDITION_FAILED, ALREADY_EXISTS, STILL_LINKED).contains(error.code())
+          || (error.code() == NOT_FOUND && aboutAnEntity)) {
+        refusal = error.code();
+        refusedMillis = world.millis();
+      }
       throw error;
     } finally {
       commitSent = tx.commitWasSent();

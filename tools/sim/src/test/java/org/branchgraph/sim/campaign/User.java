@@ -44,7 +44,9 @@ record User(
     return record(Level.WEAK, branch.weak());
   }
 
-  /** Its commit takes its shards' stamps ahead of the others', as an election would. */
+  /**
+   * It names a stamp from the future, which must not take its shards' stamps ahead of the others'.
+   */
   Recorded weakAhead() {
     long ahead = client.now() + world.random().nextLong(Stamps.SECOND);
     return record(Level.WEAK, branch.begin(Begin.newBuilder().setOwnLast(ahead)));

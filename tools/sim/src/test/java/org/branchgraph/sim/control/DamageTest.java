@@ -49,6 +49,12 @@ class DamageTest {
           SimCluster cluster = SimCluster.start(world, SPEC);
           SimBranch main = cluster.client().branch("main");
           create(main, "before", 50);
+          // After a checkpoint the log would not hold them, and only the node that stays down
+          // would.
+          cluster.replication().setCheckpointMillisMax(Integer.MAX_VALUE);
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.nodes().forEach(SimNode::start);
+          cluster.awaitHealthy();
           world.sleep(2000);
           cluster.node(2).crash();
           create(main, "unseen", 50);

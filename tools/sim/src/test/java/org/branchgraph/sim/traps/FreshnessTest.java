@@ -94,14 +94,15 @@ class FreshnessTest {
               claimed = read.snapshot();
             }
           }
-          for (long wild : List.of(first + 25 * Stamps.SECOND, Long.MAX_VALUE)) {
+          for (long wild :
+              List.of(stage.cluster.status().getNow() + 25 * Stamps.SECOND, Long.MAX_VALUE)) {
             SimTransaction read = stage.main.begin(Begin.newBuilder().setOwnLast(wild));
             assertThat(codeOf(() -> read.get(stage.left))).isEqualTo(INVALID_ARGUMENT);
           }
 
           long last = setLevel(stage, stage.main, 2);
           assertThat((last - first) / Stamps.MILLISECOND)
-              .isLessThan(stage.world.millis() - began + 3100);
+              .isLessThan(stage.world.millis() - began + 100);
           assertThat(stage.via(2, stage.main.fork("fork")).weak().number(stage.left, "level"))
               .isEqualTo(2);
         });

@@ -50,8 +50,8 @@ final class Stage {
         SimCluster.start(
             world, SimSpec.of(3).withShards(2, 1).withRules(rules -> rules.setBalance(false)));
     main = cluster.client().branch("main");
-    left = idIn(0);
-    right = idIn(1);
+    left = idIn(0, "gauge/");
+    right = idIn(1, "gauge/");
     leftShard = cluster.shardOf(main, left).getId();
     rightShard = cluster.shardOf(main, right).getId();
     main.write(
@@ -147,19 +147,21 @@ final class Stage {
 
   /** Sets a level in a commit above the stamp, which takes the entity's shard there too. */
   long commitAbove(long stamp, String id, long level) {
-    int shard = cluster.shardOf(main, id).getId();
-    Router router = node(2).gateway().router();
-    Upkeep close = Upkeep.newBuilder().setClose(stamp).build();
-    Lane lane = router.lane();
-    world
-        .lane()
-        .on(lane, () -> router.leaderCall(shard, ShardCalls.UPKEEP, close, lane.deadline(5000)))
+    upkeep(cluster.shardOf(main, id).getId(), Upkeep.newBuilder().setClose(stamp).build(), 5000)
         .await();
     SimTransaction tx = via(2).weak();
     tx.set(id, Map.of("level", level));
     long committed = tx.commit();
     assertThat(committed).isGreaterThan(stamp);
     return committed;
+  }
+
+  Promise<?> upkeep(int shard, Upkeep upkeep, long millis) {
+    Router router = node(2).gateway().router();
+    Lane lane = router.lane();
+    return world
+        .lane()
+        .on(lane, () -> router.leaderCall(shard, ShardCalls.UPKEEP, upkeep, lane.deadline(millis)));
   }
 
   /** Starts a commit beside the script. Its result is the stamp, or 0 for any error. */
@@ -186,11 +188,12 @@ final class Stage {
     world.await("the split", 20_000, () -> cluster.shardOf(main, id).getId() != old);
   }
 
-  private static String idIn(int half) {
+  /** An id with this prefix that lies in the left half, 0, or the right one, 1. */
+  static String idIn(int half, String prefix) {
     int suffix = 0;
-    while (Keys.hash(Keys.header("gauge/" + suffix)) >> 31 != half) {
+    while (Keys.hash(Keys.header(prefix + suffix)) >> 31 != half) {
       suffix++;
     }
-    return "gauge/" + suffix;
+    return prefix + suffix;
   }
 }

@@ -11,12 +11,13 @@ import java.util.Map;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
 
-/** Reads at a time of day, while new leaders' stamps run ahead of the clock. */
+/** Reads at a time of day, while leaders change and clocks jump. */
 class TimeOfDayTest {
   private static final long CLOCK_ERROR_MILLIS = 5;
 
@@ -62,9 +63,8 @@ class TimeOfDayTest {
   void aTimeThatNoStampStandsForIsRefused() {
     Stage.play(
         stage -> {
-          stage.cluster.replication().usurp(stage.leftShard, stage.node(2).address());
-          stage.world.sleep(20);
-          long ahead = stage.via(2).write(tx -> tx.set(stage.left, Map.of("level", 1)));
+          long now = stage.cluster.status().getNow();
+          long ahead = stage.commitAbove(now + 1500 * Stamps.MILLISECOND, stage.left, 1);
           Instant between = pause(stage);
           stage.world.sleep(100);
           SimTransaction later = stage.via(1).weak();

@@ -3,6 +3,7 @@ package org.branchgraph.torture.check;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,36 +13,45 @@ import org.branchgraph.torture.check.Event.Txn;
 /** The highest stamp that had been acknowledged by a given time, within groups of commits. */
 final class Acknowledgements {
   private final Map<String, NavigableMap<Long, Long>> highestByTime = new HashMap<>();
-  private final Function<Txn, String> groupOf;
+  private final Function<Txn, List<String>> groupsOf;
 
-  private Acknowledgements(History history, Function<Txn, String> groupOf) {
-    this.groupOf = groupOf;
+  private Acknowledgements(History history, Function<Txn, List<String>> groupsOf) {
+    this.groupsOf = groupsOf;
     history
         .all(Txn.class)
         .filter(Txn::wrote)
         .sorted(Comparator.comparingLong(Txn::ended))
         .forEach(
             txn -> {
-              String group = groupOf.apply(txn);
-              if (txn.stamp() > highestBefore(group, Long.MAX_VALUE)) {
-                highestByTime
-                    .computeIfAbsent(group, first -> new TreeMap<>())
-                    .put(txn.ended(), txn.stamp());
+              for (String group : groupsOf.apply(txn)) {
+                if (txn.stamp() > highestBefore(group, Long.MAX_VALUE)) {
+                  highestByTime
+                      .computeIfAbsent(group, first -> new TreeMap<>())
+                      .put(txn.ended(), txn.stamp());
+                }
               }
             });
   }
 
   static Acknowledgements ofEachBranch(History history) {
-    return new Acknowledgements(history, Txn::branch);
+    return new Acknowledgements(history, txn -> List.of(txn.branch()));
   }
 
   static Acknowledgements ofEachClient(History history) {
-    return new Acknowledgements(history, txn -> txn.client() + "\n" + txn.branch());
+    return new Acknowledgements(history, txn -> List.of(txn.client() + "\n" + txn.branch()));
   }
 
-  /** In the transaction's own group, when it began. */
+  static Acknowledgements ofEachCell(History history) {
+    return new Acknowledgements(
+        history,
+        txn -> txn.writes().stream().map(write -> write.cell() + "\n" + txn.branch()).toList());
+  }
+
+  /** In the transaction's own groups, when it began. */
   long highestBefore(Txn txn) {
-    return highestBefore(groupOf.apply(txn), txn.began());
+    return groupsOf.apply(txn).stream()
+        .mapToLong(group -> highestBefore(group, txn.began()))
+        .reduce(0, Math::max);
   }
 
   long highestBefore(String group, long time) {

@@ -110,6 +110,9 @@ public sealed interface Event {
    */
   record StaleCall(String branch, String call, String error) implements Event {}
 
+  /** A commit was refused because of something that exists, or does not. */
+  record Refusal(long txn, String cell, boolean exists) implements Event {}
+
   /** The cell of a link, and the cell of the entity that it needs. */
   record Dependency(String link, String entity) implements Event {}
 

@@ -20,6 +20,7 @@ import org.branchgraph.torture.check.Event.MustServe;
 import org.branchgraph.torture.check.Event.NoMajority;
 import org.branchgraph.torture.check.Event.Outcome;
 import org.branchgraph.torture.check.Event.Read;
+import org.branchgraph.torture.check.Event.Refusal;
 import org.branchgraph.torture.check.Event.StaleCall;
 import org.branchgraph.torture.check.Event.Standing;
 import org.branchgraph.torture.check.Event.Study;
@@ -89,6 +90,7 @@ public final class Forgeries {
 
   private List<Forgery> ofCommits() {
     long seenWriter = firstWriterRead();
+    var ofCells = Acknowledgements.ofEachCell(history);
     return List.of(
         txn(
             Promise.OUTCOMES,
@@ -120,6 +122,17 @@ public final class Forgeries {
             "a stamp that its client had before",
             txn -> txn.wrote() && own.highestBefore(txn) != 0,
             txn -> ended(txn, Outcome.COMMITTED, own.highestBefore(txn))),
+        txn(
+            Promise.WRITE_ORDER,
+            "a write that loses to an earlier one",
+            txn -> txn.wrote() && ofCells.highestBefore(txn) != 0,
+            txn -> ended(txn, Outcome.COMMITTED, ofCells.highestBefore(txn) - 1)),
+        forge(
+            Promise.REFUSALS,
+            "a refusal that was never true",
+            Refusal.class,
+            refusal -> true,
+            refusal -> new Refusal(refusal.txn(), "unwritten", true)),
         txn(
             Promise.SERIALIZABILITY,
             "a lost update",
@@ -172,6 +185,10 @@ public final class Forgeries {
   private List<Forgery> ofStaleness(Demands demands) {
     Predicate<Txn> connected =
         txn -> txn.level() == Level.WEAK && hasRead(txn) && !outages.excuse(txn);
+    Function<Txn, Long> beyondAge =
+        txn ->
+            all.highestBefore(
+                txn.branch(), txn.began() - txn.snapshotAgeNanos() - Ordering.CLOCK_ERROR_NANOS);
     Function<Txn, Long> overdue =
         txn -> all.highestBefore(txn.branch(), txn.began() - Outages.LAG_MAX_NANOS);
     return List.of(
@@ -198,6 +215,11 @@ public final class Forgeries {
             "a stale snapshot that passes for fresh",
             connected.and(txn -> overdue.apply(txn) != 0),
             txn -> rewound(txn, overdue.apply(txn) - 1, txn.reads())),
+        txn(
+            Promise.SNAPSHOT_AGE,
+            "an age that is too low",
+            connected.and(txn -> beyondAge.apply(txn) != 0),
+            txn -> rewound(txn, beyondAge.apply(txn) - 1, txn.reads())),
         txn(
             Promise.TIMEOUTS,
             "a stalled call",

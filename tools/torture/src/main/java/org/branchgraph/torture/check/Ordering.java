@@ -16,6 +16,9 @@ import org.branchgraph.torture.check.Event.Txn;
 
 /** Checks outcomes, and the stamps that commits, forks, syncs and backups were given. */
 final class Ordering {
+  /** A node's clock is set by answers that take up to this long. */
+  static final long CLOCK_ERROR_NANOS = 500_000_000;
+
   private final History history;
   private final Tally tally;
   private final Acknowledgements all;
@@ -30,6 +33,7 @@ final class Ordering {
     var ordering = new Ordering(history, tally);
     history.all(Txn.class).forEach(ordering::checkOutcome);
     ordering.checkStamps();
+    ordering.checkWriteOrder();
     ordering.checkCopies();
     ordering.checkMirrorsHoldTheirSyncs();
   }
@@ -55,11 +59,27 @@ final class Ordering {
       if (!taken.add(txn.stamp() + txn.branch())) {
         tally.fail(Promise.STAMPS, "%s shares stamp %s with another".formatted(txn, txn.stamp()));
       }
-      long floor = Math.max(txn.snapshot(), own.highestBefore(txn));
+      long settled = all.highestBefore(txn.branch(), txn.began() - CLOCK_ERROR_NANOS);
+      long floor = Math.max(Math.max(txn.snapshot(), own.highestBefore(txn)), settled);
       tally.judge(
           Promise.STAMPS,
           txn.stamp() > floor,
-          () -> "%s got stamp %s after its client saw %s".formatted(txn, txn.stamp(), floor));
+          () -> "%s got stamp %s after %s was given out".formatted(txn, txn.stamp(), floor));
+    }
+  }
+
+  private void checkWriteOrder() {
+    var ofCells = Acknowledgements.ofEachCell(history);
+    for (Txn txn : history.all(Txn.class).filter(Txn::wrote).toList()) {
+      long earlier = ofCells.highestBefore(txn);
+      if (earlier != 0) {
+        tally.judge(
+            Promise.WRITE_ORDER,
+            txn.stamp() > earlier,
+            () ->
+                "%s got stamp %s, and so lost to the earlier commit %s"
+                    .formatted(txn, txn.stamp(), earlier));
+      }
     }
   }
 

@@ -68,7 +68,8 @@ final class Timing {
     boolean isTrue =
         age > Outages.LAG_MAX_NANOS
             ? isExcused
-            : lag <= Outages.LAG_MAX_NANOS && txn.snapshot() >= ownLast;
+            : lag <= Math.min(Outages.LAG_MAX_NANOS, age + Ordering.CLOCK_ERROR_NANOS)
+                && txn.snapshot() >= ownLast;
     judge(
         Promise.SNAPSHOT_AGE,
         isTrue,

@@ -61,6 +61,7 @@ public record Verdict(
     Snapshots.check(history, model, tally);
     Cycles.check(history, model, tally);
     Ordering.check(history, tally);
+    Refusals.check(history, model, tally);
     Duration lagMax = Timing.check(history, model, demands.callMax(), tally);
     history.all(Event.Study.class).forEach(study -> ThreeWay.check(study, tally));
     history.all(Census.class).forEach(census -> checkCensus(census, tally));

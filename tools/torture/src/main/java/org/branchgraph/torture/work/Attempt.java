@@ -12,17 +12,16 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.bench.Patience;
-import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.ConflictException;
-import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.OutcomeUnknownException;
-import org.branchgraph.client.StillLinkedException;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.torture.check.Event;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
 import org.branchgraph.torture.check.Event.Read;
 import org.branchgraph.torture.check.Event.Txn;
 import org.branchgraph.torture.check.Event.Write;
+import org.jspecify.annotations.Nullable;
 
 /** One transaction on the cells, recorded whatever becomes of it. */
 final class Attempt {
@@ -50,7 +49,7 @@ final class Attempt {
   private long snapshot;
   private long snapshotAgeNanos;
   private long slowestCallNanos;
-  private boolean mayMisname;
+  private Cells.@Nullable Guest guest;
   private boolean pipelined;
 
   /**
@@ -82,8 +81,9 @@ final class Attempt {
   }
 
   void editGuest(Cells cells, SplittableRandom random) {
-    mayMisname = true;
-    edit(cells::editGuest, random);
+    int index = random.nextInt(Cells.GUESTS);
+    guest = cells.guest(index);
+    edit((open, value, dice) -> cells.editGuest(index, open, value, dice), random);
   }
 
   /** Runs the body and commits. Returns the stamp, or 0 if there was no commit. */
@@ -151,7 +151,10 @@ final class Attempt {
     } catch (ConflictException e) {
       outcome = Outcome.CONFLICT;
     } catch (RuntimeException e) {
-      if (!Recorder.isRefusal(e) && !(mayMisname && isMisnamed(e))) {
+      Event.Refusal refusal = guest == null ? null : guest.refusal(id, e);
+      if (refusal != null) {
+        recorder.history().add(refusal);
+      } else if (!Recorder.isRefusal(e)) {
         surprise(e.toString());
       }
     }
@@ -192,11 +195,5 @@ final class Attempt {
     } finally {
       slowestCallNanos = Math.max(slowestCallNanos, System.nanoTime() - start);
     }
-  }
-
-  private static boolean isMisnamed(RuntimeException e) {
-    return e instanceof NotFoundException
-        || e instanceof AlreadyExistsException
-        || e instanceof StillLinkedException;
   }
 }

@@ -13,12 +13,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.LinkedEntity;
+import org.branchgraph.client.NotFoundException;
+import org.branchgraph.client.StillLinkedException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.torture.check.Event;
 import org.branchgraph.torture.check.Event.Read;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small, contended graph, seen as cells. Each of its entities has two props, a content, and up to
@@ -41,6 +45,22 @@ final class Cells {
   private record Edge(String source, String target) {
     String cell() {
       return source + ">" + target;
+    }
+  }
+
+  /** The cells of a guest, and of its visitor's link. */
+  record Guest(String id, String visit) {
+    /** What the error says of them; null if it is about something else. */
+    Event.@Nullable Refusal refusal(long txn, RuntimeException error) {
+      if (!String.valueOf(error.getMessage()).contains("'" + id + "'")) {
+        return null;
+      }
+      return switch (error) {
+        case NotFoundException absent -> new Event.Refusal(txn, id, false);
+        case AlreadyExistsException present -> new Event.Refusal(txn, id, true);
+        case StillLinkedException linked -> new Event.Refusal(txn, visit, true);
+        default -> null;
+      };
     }
   }
 
@@ -147,8 +167,7 @@ final class Cells {
   }
 
   /** Has a guest come, go, be visited or be left. The commit is refused if that cannot be. */
-  Map<String, Long> editGuest(Transaction tx, long value, SplittableRandom random) {
-    int index = random.nextInt(GUESTS);
+  Map<String, Long> editGuest(int index, Transaction tx, long value, SplittableRandom random) {
     String guest = guests.get(index);
     switch (random.nextInt(5)) {
       case 0 -> {
@@ -168,6 +187,10 @@ final class Cells {
         return setLink(tx, visit(index), 0);
       }
     }
+  }
+
+  Guest guest(int index) {
+    return new Guest(guests.get(index), visit(index).cell());
   }
 
   private Edge home(int guest) {

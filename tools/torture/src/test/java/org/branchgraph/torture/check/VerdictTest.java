@@ -112,6 +112,43 @@ class VerdictTest {
   }
 
   @Test
+  void findsAWriteThatLosesToAnEarlierOne() {
+    txn(1).writes("x").commitsAt(10);
+    txn(2).by("other").beginsAt(11).writes("x").commitsAt(9);
+
+    assertThat(broken()).containsExactly(Promise.STAMPS, Promise.WRITE_ORDER);
+  }
+
+  @Test
+  void findsARefusalFromAnOldState() {
+    txn(1).writes("g").commitsAt(10);
+    txn(2).beginsAt(8).writes("a>g").endsAt(12, Outcome.REFUSED);
+    history.add(new Event.Refusal(2, "g", false));
+    assertThat(broken()).isEmpty();
+
+    txn(3).beginsAt(11).writes("a>g").endsAt(12, Outcome.REFUSED);
+    history.add(new Event.Refusal(3, "g", false));
+    assertThat(broken()).containsExactly(Promise.REFUSALS);
+  }
+
+  @Test
+  void findsARefusalThatShouldHaveBeenAConflict() {
+    txn(1).writes("counter", "g").commitsAt(10);
+    txn(2).beginsAt(5).readsAt(5, "counter", 0).writes("g").endsAt(12, Outcome.REFUSED);
+    history.add(new Event.Refusal(2, "g", true));
+
+    assertThat(broken()).containsExactly(Promise.REFUSALS);
+  }
+
+  @Test
+  void findsAnAgeBelowTheLag() {
+    txn(1).writes("x").commitsAt(10);
+    txn(2).by("other").at(Level.WEAK).aged(1).readsAt(5, "x", 0).commitsAt(14);
+
+    assertThat(broken()).containsExactly(Promise.SNAPSHOT_AGE);
+  }
+
+  @Test
   void findsAStaleStrongRead() {
     txn(1).writes("x").commitsAt(10);
     txn(2).readsAt(5, "x", 0).commitsAt(12);

@@ -1,0 +1,119 @@
+package org.branchgraph.sim.traps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
+import static org.branchgraph.api.ErrorCode.CONFLICT;
+import static org.branchgraph.api.ErrorCode.NOT_FOUND;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/** A commit is refused only for a reason that is true, and conflicts only with what it has read. */
+class RefusalsTest {
+  @Test
+  void aDeposedLeaderDoesNotRefuseFromItsOldState() {
+    Stage.play(
+        stage -> {
+          stage.main.write(tx -> tx.delete(stage.left));
+          SimBranch viaOldLeader = stage.via(0);
+          viaOldLeader.weak().get(stage.left);
+          // Its successor does not wait for a ceiling that is this far ahead.
+          long ahead = stage.cluster.status().getNow() + 10 * Stamps.SECOND;
+          stage.upkeep(stage.leftShard, Upkeep.newBuilder().setClose(ahead).build(), 5000).await();
+          stage.deposeLeft();
+          stage.cluster.isolate(List.of(stage.node(0)));
+          stage.world.sleep(510);
+          stage.via(1).write(tx -> tx.create(stage.left, "Gauge", Map.of()));
+          SimTransaction tx = viaOldLeader.strong();
+          tx.set(stage.left, Map.of("level", 1));
+
+          assertThat(codeOf(tx::commit)).isNotEqualTo(NOT_FOUND);
+        });
+  }
+
+  @Test
+  void aRefusalWaitsForTheShardThatChecksTheReads() {
+    Stage.play(
+        stage -> {
+          stage.main.write(tx -> tx.delete(stage.right));
+          SimTransaction loser = stage.via(2).strong();
+          append(stage, loser);
+          stage.via(1).write(tx -> append(stage, tx));
+          stage.world.lane().schedule(100, stage.drop(2, ShardCalls.COMMIT, stage.leftShard));
+
+          assertThat(codeOf(loser::commit)).isEqualTo(CONFLICT);
+        });
+  }
+
+  private static void append(Stage stage, SimTransaction tx) {
+    tx.set(stage.left, Map.of("level", tx.number(stage.left, "level") + 1));
+    tx.create(stage.right, "Reading", Map.of());
+  }
+
+  @Test
+  void aTrueRefusalIsGivenAlthoughItsReadsAreBusy() {
+    Stage.play(
+        stage -> {
+          for (int i = 0; i < 100; i++) {
+            SimTransaction add = stage.via(0).weak();
+            add.add(stage.left, Map.of("level", 1));
+            stage.world.lane().schedule(3 * i, () -> stage.attempt(add::commit));
+          }
+          stage.world.sleep(20);
+          long began = stage.world.millis();
+
+          assertThat(codeOf(() -> stage.via(2).write(tx -> append(stage, tx))))
+              .isEqualTo(ALREADY_EXISTS);
+          assertThat(stage.world.millis() - began).isLessThan(200);
+        });
+  }
+
+  @Test
+  void anAddThatAReadFollowsDoesNotConflictWithAnother() {
+    Stage.play(
+        stage -> {
+          SimTransaction tx = stage.via(2).strong();
+          tx.add(stage.left, Map.of("level", 1));
+          tx.get(stage.right);
+          stage.main.write(other -> other.add(stage.left, Map.of("level", 10)));
+          if (stage.world.chance(0.5)) {
+            assertThat(tx.number(stage.left, "level")).isEqualTo(11);
+          }
+          tx.commit();
+
+          assertThat(stage.level(stage.left)).isEqualTo(11);
+        });
+  }
+
+  @Test
+  void manyPutsCommitBesideAWriterOfOneOfTheirEntities() {
+    Stage.play(
+        stage -> {
+          List<String> ids = IntStream.range(0, 200).mapToObj(i -> "g" + i).toList();
+          stage.main.write(tx -> ids.forEach(id -> tx.create(id, "Gauge", Map.of("name", "new"))));
+          stage.delay(2, ShardCalls.COMMIT, stage.cluster.shardOf(stage.main, "g0").getId(), 100);
+          SimTransaction puts = stage.via(2).weak();
+          ids.forEach(
+              id -> puts.put(id, "Gauge", Map.of("name", "new", "unit", "m"), ByteString.EMPTY));
+          Promise<Long> committed = stage.attempt(puts::commit);
+          long adds = 0;
+          for (; !committed.isDone(); adds++) {
+            stage.via(0).write(tx -> tx.add("g0", Map.of("readings", 1)));
+            stage.world.sleep(20);
+          }
+
+          assertThat(committed.await()).isPositive();
+          assertThat(stage.main.strong().number("g0", "readings")).isEqualTo(adds);
+        });
+  }
+}

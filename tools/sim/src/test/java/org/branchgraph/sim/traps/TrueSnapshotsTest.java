@@ -1,0 +1,127 @@
+package org.branchgraph.sim.traps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.api.ErrorCode.EXPIRED;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.Revision;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A snapshot is what its stamp, its age or its time says. */
+class TrueSnapshotsTest {
+  @Test
+  void theTimeOfARevisionReadsBackItsState() {
+    Stage.play(
+        stage -> {
+          for (int level = 1; level <= 20; level++) {
+            Map<String, Integer> props = Map.of("level", level);
+            stage.main.write(tx -> tx.set(stage.left, props));
+          }
+          SimClient client = stage.cluster.client();
+          var history = HistoryRequest.newBuilder().setBranch("main").setId(stage.left).build();
+          List<Revision> revisions =
+              client.call(CompareGrpc.getHistoryMethod(), history).getRevisionsList();
+          assertThat(revisions).hasSize(21);
+          for (Revision revision : revisions) {
+            Instant time = Instant.EPOCH.plus(revision.getUnixMicros(), ChronoUnit.MICROS);
+            var find =
+                FindStampRequest.newBuilder().setBranch("main").setWhen(time.toString()).build();
+            long stamp = client.call(BranchesGrpc.getFindStampMethod(), find).getStamp();
+
+            assertThat(stage.main.at(stamp).get(stage.left))
+                .isEqualTo(stage.main.at(revision.getStamp()).get(stage.left));
+          }
+        });
+  }
+
+  @Test
+  void thereIsNoForkFromBeforeTheFounding() {
+    Stage.playOnce(
+        stage -> {
+          long early = stage.cluster.status().getNow() - 600 * Stamps.SECOND;
+
+          assertThat(codeOf(() -> stage.main.forkAt("early", early))).isEqualTo(EXPIRED);
+        });
+  }
+
+  @Test
+  void aTransactionOnAPurgedForkDoesNotReadItsParent() {
+    Stage.playOnce(
+        stage -> {
+          SimBranch fork = stage.main.fork("fork");
+          fork.write(tx -> tx.set(stage.left, Map.of("level", 1)));
+          SimTransaction open = stage.via(0, fork).weak();
+          open.get(stage.right);
+          SimClient admin = stage.cluster.client();
+          purge(admin, fork);
+          stage.world.sleep(400_000);
+          // The last step of a burial waits for something else to do.
+          purge(admin, stage.main.fork("other"));
+
+          assertThat(codeOf(() -> open.get(stage.left))).isEqualTo(EXPIRED);
+        });
+  }
+
+  private static void purge(SimClient admin, SimBranch fork) {
+    admin.deleteBranch(fork.name());
+    var request = BranchName.newBuilder().setName(fork.name()).setRequestId(fork.id()).build();
+    admin.call(BranchesGrpc.getPurgeBranchMethod(), request);
+    admin.collect(false);
+  }
+
+  @Test
+  void aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed() {
+    Stage.play(stage -> readAfterSuspension(stage, true));
+  }
+
+  @Test
+  @ExpectedToFail("neither the node nor its new client can see that time has passed")
+  void aNewClientOfASuspendedNodeIsToldTheTrueAge() {
+    Stage.playOnce(stage -> readAfterSuspension(stage, false));
+  }
+
+  private static void readAfterSuspension(Stage stage, boolean connectedBefore) {
+    SimBranch fork = stage.main.fork("fork");
+    stage.world.sleep(5000);
+    SimNode node = stage.node(2);
+    SimBranch reader = stage.cluster.client(node).withTimeout(1000).branch(fork);
+    if (connectedBefore) {
+      reader.weak().get(stage.left);
+    }
+    stage.cluster.isolate(List.of(node));
+    Promise<Done> resumed =
+        stage.world.start(() -> Objects.requireNonNull(node.host().process()).suspend(20_000));
+    stage.world.sleep(3000);
+    stage.via(0, fork).write(tx -> tx.set(stage.left, Map.of("level", 1)));
+    node.host().setClockError(-20_000);
+    resumed.await();
+
+    for (int i = 0; i < 50; i++) {
+      SimTransaction read = reader.weak();
+      codeOf(
+          () -> {
+            assertThat(read.number(stage.left, "level")).isZero();
+            assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
+          });
+      stage.world.sleep(100);
+    }
+  }
+}
