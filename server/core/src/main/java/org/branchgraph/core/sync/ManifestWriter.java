@@ -34,7 +34,8 @@ final class ManifestWriter {
   private final Queue<Integer> withoutBases = new ArrayDeque<>();
   private final Set<Snapshot> kept = new LinkedHashSet<>();
 
-  ManifestWriter(CatalogView catalog, List<NamedSnapshot> goals, long now) {
+  ManifestWriter(
+      CatalogView catalog, List<NamedSnapshot> goals, MirroredMerges mirrored, long now) {
     ages = Ages.at(catalog, now);
     this.catalog = catalog;
     // A mirror's stamps are another cluster's.
@@ -53,6 +54,7 @@ final class ManifestWriter {
         byTarget.put(pin.target(), pin);
       }
     }
+    mirrored.bases(catalog).forEach(pin -> byTarget.put(pin.target(), pin));
     while (!withoutBases.isEmpty()) {
       int id = withoutBases.remove();
       byTarget.get(id).forEach(this::addBase);
@@ -70,6 +72,13 @@ final class ManifestWriter {
     Set<String> globs = new LinkedHashSet<>(patterns);
     entries.values().forEach(entry -> globs.remove(entry.getName()));
     return manifest.addAllGlobs(globs);
+  }
+
+  List<Branch> mirrors() {
+    return entries.keySet().stream()
+        .map(id -> Snapshots.branch(catalog, id))
+        .filter(Branch::getMirror)
+        .toList();
   }
 
   Set<Snapshot> kept() {

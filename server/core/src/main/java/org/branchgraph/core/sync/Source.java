@@ -72,8 +72,16 @@ final class Source {
     List<NamedSnapshot> goals = snapshots.latest(branches, deadline);
     awaitClock(goals);
     // A fork made during the barrier should be among the stops.
-    gateway.catalog().refresh(deadline);
-    return Retries.update(gateway, deadline, update -> plan(update, caller, request, goals));
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    MirroredMerges mirrored = new MirroredMerges();
+    // A base may lie in another mirror, which has bases of its own.
+    for (boolean more = request.getBackup(); more; ) {
+      List<Branch> mirrors =
+          new ManifestWriter(catalog, goals, mirrored, gateway.clock().now()).mirrors();
+      more = mirrored.read(gateway, catalog, mirrors, deadline);
+    }
+    return Retries.update(
+        gateway, deadline, update -> plan(update, caller, request, goals, mirrored));
   }
 
   /**
@@ -95,7 +103,11 @@ final class Source {
   }
 
   private SyncPlan plan(
-      Catalog.Update update, Caller caller, PlanRequest request, List<NamedSnapshot> goals) {
+      Catalog.Update update,
+      Caller caller,
+      PlanRequest request,
+      List<NamedSnapshot> goals,
+      MirroredMerges mirrored) {
     CatalogView catalog = update.unguarded();
     Retained retained = new Retained(update);
     for (NamedSnapshot goal : goals) {
@@ -106,7 +118,7 @@ final class Source {
     }
     SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
     if (request.getBackup()) {
-      planBackup(update, retained, request, plan);
+      planBackup(update, retained, request, mirrored, plan);
     } else {
       Planner planner = new Planner(catalog, retained, goals, request.getTakeOver());
       plan.addAllWaves(
@@ -124,10 +136,14 @@ final class Source {
   }
 
   private void planBackup(
-      Catalog.Update update, Retained retained, PlanRequest request, SyncPlan.Builder plan) {
+      Catalog.Update update,
+      Retained retained,
+      PlanRequest request,
+      MirroredMerges mirrored,
+      SyncPlan.Builder plan) {
     CatalogView catalog = update.unguarded();
     List<NamedSnapshot> goals = plan.getGoalsList();
-    ManifestWriter listed = new ManifestWriter(catalog, goals, gateway.clock().now());
+    ManifestWriter listed = new ManifestWriter(catalog, goals, mirrored, gateway.clock().now());
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner = new BackupPlanner(catalog, retained, earlier, goals, listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();

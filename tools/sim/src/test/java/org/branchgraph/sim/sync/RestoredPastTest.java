@@ -20,6 +20,8 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The snapshots that a restore or a mirror must keep, and those that it must not make up. */
 class RestoredPastTest {
@@ -191,6 +193,32 @@ class RestoredPastTest {
 
           restored.fork("main", "wet");
           assertThat(restored.stored("wet")).isEqualTo(home.stored("main"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wet", "dry"})
+  void forksOfMirrorsMergeFromTheBaseOfAMergeThatTheirSourceMade(String other) {
+    play(
+        2,
+        home -> {
+          History lab = home.another("lab");
+          List.of("wet", "dry").forEach(name -> home.fork("main", name));
+          home.set("wet", "r0", 7);
+          home.merge("wet", "main");
+          home.merge("wet", "dry");
+          home.set("wet", "r1", 8);
+          home.set("main", "r0", 9);
+          List.of("main", "wet", "dry").forEach(name -> home.sync(name, lab, "basin"));
+          lab.fork("basin/main", "x");
+          lab.fork("basin/" + other, "y");
+          lab.backUp();
+
+          lab.merge("y", "x");
+          History restored = lab.restored("restored");
+          restored.backUp();
+          restored.restored("again").merge("y", "x");
+          restored.merge("y", "x");
         });
   }
 

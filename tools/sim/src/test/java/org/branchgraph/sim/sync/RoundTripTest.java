@@ -14,6 +14,7 @@ import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /** Two clusters work, sync and back up at random. Each chain restores to what its cluster was. */
 class RoundTripTest {
+  private static final String REFUSED = "refused: ";
+
   /** The files of a backup and of those that it goes on from, and what they must restore to. */
   private record Chain(
       List<Manifest> manifests,
@@ -56,15 +59,7 @@ class RoundTripTest {
       Operator operator = both.get(side);
       Chain last = backUp(operator, chains.get(side));
       Site heir = restore(operator, last, "last" + side);
-      Site partner = both.get(1 - side).site;
-      Map<String, String> studies = snapshots(partner, 0);
-      Map<String, String> inHeir = studiesMerged(partner, heir);
-      Map<String, String> inOriginal = studiesMerged(partner, operator.site);
-      // Unless a collector has changed one side meanwhile.
-      if (studies.equals(snapshots(partner, 0))
-          && last.snapshots().equals(snapshots(operator.site, 0))) {
-        assertThat(inHeir).containsAllEntriesOf(inOriginal);
-      }
+      assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
       restore(operator, world.pick(chains.get(side)), "any" + side);
       operator.site.assertSound();
     }
@@ -102,9 +97,42 @@ class RoundTripTest {
     Site heir = new Site(operator.site.world, operator.site.cluster.spec().named(name));
     assertThat(heir.restore(chain.chunks(), chain.manifests()).getLostTagsList()).isEmpty();
     assertThat(snapshots(heir, 0)).isEqualTo(chain.snapshots());
-    assertThat(merges(heir, heir.ownBranchNames())).containsAllEntriesOf(chain.merges());
+    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges());
     heir.assertSound();
     return heir;
+  }
+
+  private static void assertStudiesComeHome(Site partner, Site original, Chain last, Site heir) {
+    Map<String, String> studies = snapshots(partner, 0);
+    Map<String, String> inHeir = merges(heir, syncHome(partner, heir));
+    List<String> mirrors = syncHome(partner, original);
+    Map<String, String> inOriginal = merges(original, mirrors);
+    boolean swept =
+        !studies.equals(snapshots(partner, 0)) || !last.snapshots().equals(snapshots(original, 0));
+    if (!swept && !inHeir.equals(inOriginal)) {
+      // A backup has no base that only retention keeps.
+      original.age();
+      original.world.sleep(180_000);
+      original.age();
+      merges(original, mirrors)
+          .forEach(
+              (merge, result) -> {
+                if (result.startsWith(REFUSED)
+                    && inHeir.getOrDefault(merge, "").startsWith(REFUSED)) {
+                  inOriginal.remove(merge);
+                }
+              });
+      assertSameMerges(inHeir, inOriginal);
+    }
+  }
+
+  private static void assertSameMerges(Map<String, String> inHeir, Map<String, String> inOriginal) {
+    inOriginal.forEach(
+        (merge, result) -> {
+          if (!result.startsWith(REFUSED)) {
+            assertThat(inHeir.get(merge)).as(merge).isEqualTo(result);
+          }
+        });
   }
 
   /** The digests of each branch, of its fork point and of its tags. */
@@ -125,10 +153,11 @@ class RoundTripTest {
     return digests;
   }
 
-  private static Map<String, String> studiesMerged(Site partner, Site home) {
+  /** Returns the names of the mirrors. */
+  private static List<String> syncHome(Site partner, Site home) {
     new Pump(partner.client.remote(), partner.workers)
         .sync(home.client.remote(), "back", List.of("*"), 0, moved -> {});
-    return merges(home, partner.ownBranchNames().stream().map(name -> "back/" + name).toList());
+    return partner.ownBranchNames().stream().map(name -> "back/" + name).toList();
   }
 
   /** What each merge of a source into one of the cluster's own branches would do, if possible. */
@@ -137,14 +166,13 @@ class RoundTripTest {
     for (String source : sources) {
       for (String target : site.ownBranchNames()) {
         var request = History.request(source, target).setDryRun(true).setPrefer(Side.SOURCE);
-        ClientError.codeOf(
-            () ->
-                results.put(
-                    "%.10s into %.10s".formatted(source, target),
-                    History.send(site, request).toBuilder()
-                        .clearStamp()
-                        .toString()
-                        .replace('\n', ' ')));
+        String merge = "%.10s into %.10s".formatted(source, target);
+        try {
+          MergeResult result = History.send(site, request);
+          results.put(merge, result.toBuilder().clearStamp().toString().replace('\n', ' '));
+        } catch (ClientError refusal) {
+          results.put(merge, REFUSED + refusal.getMessage());
+        }
       }
     }
     return results;
