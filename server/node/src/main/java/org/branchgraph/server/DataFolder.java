@@ -46,7 +46,7 @@ import org.branchgraph.storage.RocksStore;
  * data/last-damage  what that file said last
  * data/rebuilt/     the store that is to replace a damaged one
  * data/damaged/     damaged stores, until the replicas that they held are whole again
- * data/only-copy    present if the cluster keeps one replica, so that no peer could refill it
+ * data/only-copy    present while it has the only replica of some group, which no peer could refill
  * scratch/          present while the node warms up; nothing in it matters
  * set-aside-*       data that was distrusted, and why; only an operator deletes it
  * </pre>
@@ -232,8 +232,10 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** Noted outside the store, which may be what is damaged when it matters. */
-  void noteReplicas(int replicas) throws IOException {
-    if (replicas == 1) {
+  synchronized void noteOnlyCopy(boolean only) throws IOException {
+    if (only == holdsOnlyCopy()) {
+      return;
+    } else if (only) {
       Files.writeString(onlyCopyMark(), "", CREATE, WRITE, SYNC);
     } else {
       Files.deleteIfExists(onlyCopyMark());

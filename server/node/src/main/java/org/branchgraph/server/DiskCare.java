@@ -5,8 +5,11 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import java.io.IOError;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.branchgraph.api.DiskUse;
 import org.branchgraph.core.cluster.Salvage;
+import org.branchgraph.core.log.Replication;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.storage.Scrubber;
 import org.slf4j.Logger;
@@ -20,19 +23,28 @@ final class DiskCare {
 
   private final DataFolder folder;
   private final RocksStore store;
+  private final Replication replication;
+  private final BooleanSupplier holdsOnlyCopy;
   private final Emergencies emergencies;
   private volatile DiskUse measured = DiskUse.getDefaultInstance();
   private volatile String lastingDamage = "";
   private volatile long scrubs;
 
-  DiskCare(DataFolder folder, RocksStore store, Emergencies emergencies) {
+  DiskCare(
+      DataFolder folder,
+      Machinery machinery,
+      BooleanSupplier holdsOnlyCopy,
+      Emergencies emergencies) {
+    this.holdsOnlyCopy = holdsOnlyCopy;
     this.folder = folder;
-    this.store = store;
+    store = machinery.store();
+    replication = machinery.replication();
     this.emergencies = emergencies;
   }
 
-  /** Call it once the folder knows whether it holds the only copy. */
+  /** Call it once the node has joined. */
   void start() {
+    noteOnlyCopy();
     Thread.ofPlatform().name("scrubber").daemon().start(this::keepScrubbing);
     Thread.ofPlatform().name("folder").daemon().start(this::keepMeasuring);
   }
@@ -53,7 +65,7 @@ final class DiskCare {
       String damage = scrubber.findDamage();
       if (damage.isEmpty()) {
         scrubs++;
-      } else if (!folder.holdsOnlyCopy()) {
+      } else if (!noteOnlyCopy()) {
         emergencies.storeDamaged(damage);
       } else if (lastingDamage.isEmpty()) {
         // What is whole can still be read and backed up.
@@ -63,12 +75,28 @@ final class DiskCare {
     }
   }
 
+  /** Returns whether it holds one. */
+  private boolean noteOnlyCopy() {
+    boolean only = holdsOnlyCopy.getAsBoolean();
+    try {
+      folder.noteOnlyCopy(only);
+    } catch (IOException e) {
+      throw new IOError(e);
+    }
+    return only;
+  }
+
   private void keepMeasuring() {
     while (true) {
+      noteOnlyCopy();
       try {
-        if (folder.holdsDamagedStores() && !Salvage.isUnderRepair(store)) {
+        List<Integer> offered = replication.withoutRoom(System.nanoTime());
+        if (folder.holdsDamagedStores() && !Salvage.needsDamagedStore(store, offered)) {
           folder.deleteDamagedStores();
-          LOG.info("All replicas that were damaged have their state back");
+          LOG.info(
+              offered.isEmpty()
+                  ? "All replicas that were damaged have their state back"
+                  : "Deleted the damaged store, to make room for the state that peers are sending");
         }
         String lasting = lastingDamage;
         measured =

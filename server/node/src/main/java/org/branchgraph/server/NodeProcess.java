@@ -52,7 +52,7 @@ public final class NodeProcess {
             settings.dir(), settings.address().forPeers(), old -> requireUpgradable(old, settings));
     if (settings.rules().getReplicas() == 1) {
       // Until the catalog can be read: a folder of release 0.1.0 has no such note.
-      folder.noteReplicas(1);
+      folder.noteOnlyCopy(true);
     }
     var emergencies = new Emergencies(folder);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
@@ -128,7 +128,7 @@ public final class NodeProcess {
     node = machinery.newNode(nodeSettings);
     node.warmUpWith(new Rehearsal(folder, !address.isLoopback()));
 
-    diskCare = new DiskCare(folder, store, emergencies);
+    diskCare = new DiskCare(folder, machinery, node::holdsOnlyCopy, emergencies);
     node.reportFolder(diskCare::use);
     Metrics metrics = metrics(folder);
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
@@ -193,7 +193,6 @@ public final class NodeProcess {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(folder), "stop"));
     var unused =
         node.start()
-            .thenRun(() -> noteReplicas(folder))
             .thenRun(notes::noteMembership)
             .thenRun(diskCare::start)
             .whenComplete(
@@ -205,14 +204,6 @@ public final class NodeProcess {
                   LOG.info("Serving");
                 });
     lanes.start();
-  }
-
-  private void noteReplicas(DataFolder folder) {
-    try {
-      folder.noteReplicas(node.replicasPerShard());
-    } catch (IOException e) {
-      throw new IOError(e);
-    }
   }
 
   private void stop(DataFolder folder) {

@@ -366,9 +366,11 @@ public final class RocksStore implements Store, AutoCloseable {
     disk.ignoreThisThread();
   }
 
-  /** Slow. */
+  /** Whether all files are there, and all tables match their checksums. Slow. */
   public boolean areTablesWhole() {
-    return !partlyOpen && succeeds(() -> files().tables().forEach(files()::verifyTable));
+    return !partlyOpen
+        && succeeds(files()::requireAll)
+        && succeeds(() -> files().tables().forEach(files()::verifyTable));
   }
 
   /** Whether all of the range can be read, and matches its checksums. Slow. */

@@ -37,6 +37,22 @@ record StoreFiles(RocksDB db, Records records) {
     return paths;
   }
 
+  /** For a store that nobody writes to. */
+  void requireAll() {
+    try {
+      db.disableFileDeletions();
+      try {
+        for (String name : db.getLiveFiles(false).files) {
+          Files.size(Path.of(db.getName(), name));
+        }
+      } finally {
+        db.enableFileDeletions();
+      }
+    } catch (IOException | RocksDBException e) {
+      throw new IOError(e);
+    }
+  }
+
   void verifyTable(String path) {
     if (Records.isTable(Path.of(path))) {
       records.verify(Path.of(path));

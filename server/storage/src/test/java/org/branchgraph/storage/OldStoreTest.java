@@ -88,6 +88,22 @@ class OldStoreTest {
     assertOnlyFirstIsSalvaged(other);
   }
 
+  @Test
+  void aStoreThatLacksAFileOfContentIsNotRepairedInPlace() throws IOException {
+    try (RocksStore store = open()) {
+      Batch batch = new Batch();
+      batch.put(Column.CONTENT, Longs.toByteArray(1), noise(1, 5000, 5000));
+      store.write(batch);
+      store.flush();
+      assertThat(store.areTablesWhole()).isTrue();
+    }
+    Files.delete(onlyFile("*.blob"));
+
+    try (RocksStore store = RocksStore.openToRepair(dir, 16 << 20, 2, 100)) {
+      assertThat(store.areTablesWhole()).isFalse();
+    }
+  }
+
   private void assertOnlyFirstIsSalvaged(Path other) {
     assertThatThrownBy(this::open).cause().matches(RocksStore::isCorruption);
     try (RocksStore store = RocksStore.openToRepair(dir, 16 << 20, 2, 100);

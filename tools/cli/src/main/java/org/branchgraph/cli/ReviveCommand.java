@@ -25,7 +25,9 @@ final class ReviveCommand extends ClientCommand {
       Make sure that the lost nodes are off. If they return, their replicas of these shards are erased.
       Nothing has been changed. To go ahead, add --accept-loss.""";
   private static final String AFTERWARDS =
-      "Revived. Now run `check`, add nodes until `status` is healthy, and retire the lost ones.";
+      """
+      Revived. Now run `check`, add nodes until `status` is healthy, and retire the lost ones.
+      Start a lost node only on an empty folder: two old ones could outvote the revival for a while.""";
 
   @Parameters(
       paramLabel = "NODE",

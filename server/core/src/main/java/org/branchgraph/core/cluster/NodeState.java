@@ -81,6 +81,10 @@ final class NodeState {
     return all;
   }
 
+  static void put(Vacancy vacancy, Batch batch) {
+    batch.put(Column.META, keyOf(vacancy), vacancy.toByteArray());
+  }
+
   static byte[] keyOf(Vacancy vacancy) {
     return key(VACANCIES, vacancy.toByteArray());
   }

@@ -48,6 +48,7 @@ final class RoomWatch {
           hear(notice);
           return Empty.getDefaultInstance();
         });
+    rpc.serve(RoomCheck.ASK, (slot, request) -> notice());
   }
 
   void start() {
@@ -63,16 +64,20 @@ final class RoomWatch {
           }
         });
     validUntil.values().removeIf(Deadline::passed);
-    Room room = store.room();
+    RoomNotice own = notice();
     // The first notice that there is room again also goes out, so that commits resume at once.
-    if (room.spareBytes() < AMPLE_BYTES || validUntil.containsKey(rpc.self())) {
-      tell(
-          RoomNotice.newBuilder()
-              .setNode(rpc.self())
-              .setSpareBytes(room.spareBytes())
-              .setReserveBytes(room.reserveBytes())
-              .build());
+    if (own.getSpareBytes() < AMPLE_BYTES || validUntil.containsKey(rpc.self())) {
+      tell(own);
     }
+  }
+
+  private RoomNotice notice() {
+    Room room = store.room();
+    return RoomNotice.newBuilder()
+        .setNode(rpc.self())
+        .setSpareBytes(room.spareBytes())
+        .setReserveBytes(room.reserveBytes())
+        .build();
   }
 
   private void tell(RoomNotice notice) {

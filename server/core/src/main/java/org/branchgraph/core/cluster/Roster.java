@@ -67,6 +67,15 @@ public final class Roster {
         && !node.getReturnedList().contains(member.getIncarnation());
   }
 
+  /** As in a cluster of one replica, or after a revival. */
+  public static boolean holdsOnlyCopy(CatalogView view, String address) {
+    return rules(view).getReplicas() == 1
+        || Groups.all(view).stream()
+            .anyMatch(
+                group ->
+                    group.getMembersCount() == 1 && group.getMembers(0).getNode().equals(address));
+  }
+
   /** The node that an operator means by a name or an address. */
   static NodeRow find(CatalogView view, String text) {
     List<NodeRow> found =

@@ -19,22 +19,26 @@ import org.branchgraph.core.store.Store;
  *
  * @param whole all that is kept
  * @param damaged the ranges of each group whose state is given up
+ * @param vacancies the positions among those
  */
-public record Salvage(List<KeyRange> whole, SortedMap<Integer, List<KeyRange>> damaged) {
+public record Salvage(
+    List<KeyRange> whole, SortedMap<Integer, List<KeyRange>> damaged, List<Vacancy> vacancies) {
   /** Throws as the store does if it cannot read what the node knows of itself. */
   public static Salvage of(Store store, Predicate<KeyRange> isWhole) {
     Map<Integer, List<KeyRange>> groups = new TreeMap<>();
     for (Tenancy tenancy : new NodeState(store).tenancies()) {
       groups.put(tenancy.getGroup(), List.of(KeyRange.ofGroup(tenancy.getGroup())));
     }
-    for (Shard shard : Replica.stored(store)) {
+    List<Shard> shards = Replica.stored(store);
+    for (Shard shard : shards) {
       List<KeyRange> ranges = new ArrayList<>(KeyRange.ofRecords(shard.getFrom(), shard.getTo()));
       ranges.add(KeyRange.ofGroup(shard.getId()));
       groups.put(shard.getId(), ranges);
     }
     KeyRange own = KeyRange.ofGroup(KeyRange.NODE_GROUP);
     store.forEachValue(own, value -> {});
-    Salvage salvage = new Salvage(new ArrayList<>(List.of(own)), new TreeMap<>());
+    Salvage salvage =
+        new Salvage(new ArrayList<>(List.of(own)), new TreeMap<>(), new ArrayList<>());
     groups.forEach(
         (group, ranges) -> {
           if (ranges.stream().allMatch(isWhole)) {
@@ -43,6 +47,12 @@ public record Salvage(List<KeyRange> whole, SortedMap<Integer, List<KeyRange>> d
             salvage.damaged.put(group, ranges);
           }
         });
+    shards.stream()
+        .filter(shard -> salvage.damaged.containsKey(shard.getId()))
+        .forEach(
+            shard ->
+                salvage.vacancies.add(
+                    Vacancy.newBuilder().setFrom(shard.getFrom()).setTo(shard.getTo()).build()));
     return salvage;
   }
 
@@ -54,13 +64,21 @@ public record Salvage(List<KeyRange> whole, SortedMap<Integer, List<KeyRange>> d
           ranges.forEach(batch::clear);
           batch.put(Column.META, KeyRange.damageMark(group), new byte[0]);
         });
+    vacancies.forEach(vacancy -> NodeState.put(vacancy, batch));
     store.write(batch);
     store.flush();
   }
 
-  /** Whether any replica of the node still waits for the state that it gave up. */
-  public static boolean isUnderRepair(Store store) {
+  /**
+   * Whether the damaged store could still be of use: some replica waits for the state that it gave
+   * up, and no peer is known to have it.
+   *
+   * @param offered the groups whose state a peer has begun to send, and for which there was no room
+   */
+  public static boolean needsDamagedStore(Store store, List<Integer> offered) {
     return new NodeState(store)
-        .tenancies().stream().anyMatch(tenancy -> store.hasDamageMark(tenancy.getGroup()));
+        .tenancies().stream()
+            .map(Tenancy::getGroup)
+            .anyMatch(group -> store.hasDamageMark(group) && !offered.contains(group));
   }
 }

@@ -116,7 +116,8 @@ final class StatusReport {
             .setId(group.id())
             .setFrom(group.row.getFrom())
             .setTo(group.row.getTo())
-            .setHealthy(group.isWhole())
+            .setHealthy(
+                group.isWhole() && group.row.getMembersCount() >= census.rules.getReplicas())
             .setLagMillis(group.lagMillis())
             .setBytes(group.bytes())
             .setCommitsPerSecond(group.commitsPerSecond())
@@ -174,7 +175,7 @@ final class StatusReport {
         node -> node.getDiskUse().getLow() && !node.getDiskUse().getFull());
     shardProblem(
         "A replica is missing or catching up",
-        shard -> !shard.getLeader().isEmpty() && shard.getBehindCount() > 0);
+        shard -> !shard.getLeader().isEmpty() && !shard.getHealthy());
     shardProblem(
         "Weak reads may lag by more than 5 s", shard -> shard.getLagMillis() > LAG_WARNING_MILLIS);
     nodeProblem(

@@ -30,7 +30,7 @@ final class Vacancies {
   void erase(long from, long to, Batch batch) {
     Vacancy vacancy = Vacancy.newBuilder().setFrom(from).setTo(to).build();
     KeyRange.ofRecords(from, to).forEach(batch::clear);
-    batch.put(Column.META, NodeState.keyOf(vacancy), vacancy.toByteArray());
+    NodeState.put(vacancy, batch);
     owed.add(vacancy);
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.core.merge;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -10,6 +11,8 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.RoomCheck;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
@@ -48,6 +51,8 @@ final class LargeMerge {
   /** The target's stamp up to which the outcome is known to hold. */
   private long checked;
 
+  private LongSupplier spooledBytes = () -> 0;
+
   LargeMerge(Driver driver, Caller caller, MergeRequest request, SourcePin source) {
     this.driver = driver;
     this.caller = caller;
@@ -81,19 +86,31 @@ final class LargeMerge {
         landing.thaw();
       }
     } catch (Failure failure) {
+      Failure noRoom = failure.isTransient() ? lackOfRoom() : null;
+      Failure cause = noRoom == null ? failure : noRoom;
+      boolean lasting =
+          noRoom != null
+              || (!failure.isTransient() && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN);
       // The row settles a commit in doubt. Without an ending, the request will begin anew.
       driver.change(
           (update, job) -> {
-            if (!job.hasEnding()
-                && !failure.isTransient()
-                && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
-              job.getEndingBuilder()
-                  .setFailure(failure.kind().name())
-                  .setReason(failure.getMessage());
+            if (!job.hasEnding() && lasting) {
+              job.getEndingBuilder().setFailure(cause.kind().name()).setReason(cause.getMessage());
             }
           });
       return driver.job().getEnding().getResult().getStamp() != 0 && !driver.job().getCopied();
     }
+  }
+
+  /** For more of the spool, or for its copy in the target, which nothing could take back. */
+  private @Nullable Failure lackOfRoom() {
+    CatalogView view = gateway.catalog().view();
+    long bytes = spooledBytes.getAsLong();
+    Failure inTarget = RoomCheck.refusal(gateway.rpc(), view, driver.job().getTarget(), bytes);
+    return inTarget != null
+        ? inTarget
+        : RoomCheck.refusal(
+            gateway.rpc(), view, driver.job().getSpool(), Math.min(bytes, Spool.BUFFER_BYTES));
   }
 
   /** Null if a commit on the target has spoiled the outcome. */
@@ -122,6 +139,7 @@ final class LargeMerge {
             driver::step);
     driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
     Spool spool = new Spool(driver, SmallMerge.recordsMax(request));
+    spooledBytes = spool::flushedBytes;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
     if (!merge.writes()) {
@@ -130,6 +148,10 @@ final class LargeMerge {
       return merge;
     }
     long settledAt = spool.flush();
+    Failure noRoom = lackOfRoom();
+    if (noRoom != null) {
+      throw noRoom;
+    }
     if (!catchUp(merge, spool)) {
       return null;
     }

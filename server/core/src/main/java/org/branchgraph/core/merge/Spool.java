@@ -31,7 +31,7 @@ final class Spool implements Outcome {
   private static final long WRITTEN = 2;
   private static final long LAST = 1000;
   private static final int BUFFER_RECORDS = 10_000;
-  private static final int BUFFER_BYTES = 4 << 20;
+  static final int BUFFER_BYTES = 4 << 20;
   private static final int FIBERS = 8;
 
   private final Driver driver;
@@ -40,6 +40,7 @@ final class Spool implements Outcome {
   private final int bufferRecords;
   private List<Version> buffer = new ArrayList<>();
   private long bytes;
+  private long flushedBytes;
   private long settledAt;
   private long stamp = WRITTEN;
 
@@ -100,11 +101,16 @@ final class Spool implements Outcome {
   long flush() {
     List<Version> full = buffer;
     buffer = new ArrayList<>();
+    flushedBytes += bytes;
     bytes = 0;
     full.sort(Comparator.comparing(Version::getKey, Spans.ORDER));
     long written = new LayerWriter(gateway.router(), layer, 0).put(full, driver.step());
     settledAt = Math.max(settledAt, written);
     return settledAt;
+  }
+
+  long flushedBytes() {
+    return flushedBytes;
   }
 
   /** Whether the merge writes, or depends on, any record in the spans. */

@@ -154,9 +154,9 @@ public final class Node {
     return Figure.CLUSTER_ID.in(catalog.view());
   }
 
-  /** As its cluster was founded. Ask once it has joined. */
-  public int replicasPerShard() {
-    return Roster.rules(catalog.view()).getReplicas();
+  /** Whether no peer could give it all its replicas back. Ask once it has joined. */
+  public boolean holdsOnlyCopy() {
+    return Roster.holdsOnlyCopy(catalog.view(), host.network().self());
   }
 
   /** The lanes on which clients are served: all but the control lane, unless that is all. */

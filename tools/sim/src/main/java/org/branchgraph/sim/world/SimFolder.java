@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Invariants.present;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.branchgraph.raft.wal.Folder;
 import org.branchgraph.raft.wal.Seal;
@@ -34,6 +35,11 @@ public final class SimFolder implements Folder, Seal {
 
   SimFolder(World world) {
     this.world = world;
+  }
+
+  /** Those that any loss of power leaves. */
+  public Set<String> durableNames() {
+    return Set.copyOf(versions.getFirst().keySet());
   }
 
   /** Whether it has ever come back old. */

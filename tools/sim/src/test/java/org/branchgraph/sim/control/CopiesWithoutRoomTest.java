@@ -6,9 +6,11 @@ import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
+import org.branchgraph.core.cluster.Salvage;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
@@ -102,6 +104,33 @@ class CopiesWithoutRoomTest {
               () ->
                   leaving.host().store().reclaimed().stream()
                       .anyMatch(range -> range.column() == Column.CONTENT));
+        });
+  }
+
+  @Test
+  void aDamagedStoreMakesWayOnlyForAStateThatAPeerIsSending() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          create(cluster.client().branch("main"), "e", 200);
+          SimNode node = cluster.node(2);
+          node.rot(range -> range.column() == Column.CONTENT);
+          node.host().folder().setUsableBytes(10);
+          assertThat(Salvage.needsDamagedStore(node.host().store(), List.of(2))).isTrue();
+
+          node.start();
+          world.sleep(10_000);
+
+          assertThat(cluster.status().getProblemsList())
+              .anyMatch(
+                  problem ->
+                      problem.contains("no room")
+                          && problem.contains("shard 1 on n2, shard 2 on n2"));
+          assertThat(Salvage.needsDamagedStore(node.host().store(), List.of(1, 2))).isFalse();
+          assertThat(node.host().store().reclaimed()).isNotEmpty();
+          node.host().folder().setUsableBytes(Long.MAX_VALUE);
+          cluster.awaitHealthy();
         });
   }
 

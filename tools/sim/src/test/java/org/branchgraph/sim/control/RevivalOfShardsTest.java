@@ -15,6 +15,7 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
@@ -25,6 +26,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator brings back the groups whose majority is gone, and the lost nodes may return. */
 class RevivalOfShardsTest {
@@ -189,6 +191,56 @@ class RevivalOfShardsTest {
           assertThat(cluster.status().getShardsList())
               .allMatch(shard -> shard.getLeader().isEmpty() && shard.getReplicasCount() == 3);
         });
+  }
+
+  @Test
+  void aRevivedShardIsNotHealthyAndIsTheOnlyCopyUntilItHasItsReplicasBack() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = revivedOnFirstNode(world);
+          SimNode survivor = cluster.node(0);
+          assertThat(cluster.status().getHealthy()).isFalse();
+          assertThat(cluster.status().getProblemsList())
+              .anyMatch(each -> each.startsWith("A replica is missing"));
+          assertThat(Roster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
+              .isTrue();
+
+          cluster.nodes().subList(1, 3).forEach(RevivalOfShardsTest::startEmpty);
+
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(Roster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
+              .isFalse();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("two lost nodes cannot tell this from a restart with the third node down")
+  void lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = revivedOnFirstNode(world);
+          Checks.create(cluster.client().branch("main"), "new", 1);
+          cluster.node(0).pause();
+
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(15_000);
+
+          SimBranch old = cluster.client(cluster.node(1)).branch("main");
+          ClientError.codeOf(() -> assertThat(ids(old)).contains("new0"));
+        });
+  }
+
+  private static SimCluster revivedOnFirstNode(World world) {
+    SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+    List<SimNode> lost = cluster.nodes().subList(1, 3);
+    world.sleep(2000);
+    lost.forEach(SimNode::crash);
+    world.sleep(5000);
+    revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
+    world.sleep(15_000);
+    return cluster;
   }
 
   private static void startEmpty(SimNode node) {

@@ -170,6 +170,27 @@ class LogTrapsTest {
   }
 
   @Test
+  void aSnapshotThatHasReplacedTheLogOutlastsAPowerCut() {
+    Seeds.run(
+        SEEDS,
+        world -> {
+          Group group = new Group(world);
+          Host laggard = leaveBehind(group);
+          group.replication.setCheckpointMillisMax(Long.MAX_VALUE / 1_000_000);
+          group.boot(laggard);
+          laggard.setDiskMillis(20);
+          long base = group.on(laggard).raft().log().baseIndex();
+          watch(world, "the snapshot", () -> group.on(laggard).raft().log().baseIndex() > base);
+
+          assertThat(laggard.folder().durableNames()).anyMatch(name -> name.endsWith(".snapshot"));
+          world.sleep(world.random().nextLong(60));
+          laggard.crash();
+          group.boot(laggard);
+          group.demandProgress(10_000);
+        });
+  }
+
+  @Test
   void aSnapshotIsNotFetchedAgainIfItsAcknowledgementIsLost() {
     Seeds.run(
         SEEDS,

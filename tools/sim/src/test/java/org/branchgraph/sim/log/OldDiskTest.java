@@ -9,6 +9,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One disk of a group goes back. The group's history fails any run that loses a commit. */
 class OldDiskTest {
@@ -114,6 +115,29 @@ class OldDiskTest {
   @Test
   void aWitnessThatFailsRightAfterItsAnswerDoesNotHoldTheOthersUpForGood() {
     Seeds.run(20, OldDiskTest::loseTheLongestLog);
+  }
+
+  @Test
+  @ExpectedToFail("two nodes cannot tell this from a power cut after which the third stays down")
+  void aMachineThatIsRolledBackWholeWaitsForItsWitness() {
+    Seeds.run(
+        1,
+        world -> {
+          Group group = new Group(world);
+          group.demandProgress(5000);
+          Host witness = group.hostOf(group.leader().self);
+          List<Host> followers = group.followers();
+          followers.getLast().crash();
+          Runnable restore = followers.getFirst().backUp();
+          group.demandProgress(5000);
+          witness.crash();
+          restoreWithoutTrace(followers.getFirst(), restore);
+
+          group.heal(followers);
+          world.sleep(30_000);
+
+          assertThat(group.leader()).isNull();
+        });
   }
 
   private static void loseTheLongestLog(World world) {

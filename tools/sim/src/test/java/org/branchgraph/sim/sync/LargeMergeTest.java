@@ -2,9 +2,11 @@ package org.branchgraph.sim.sync;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Room;
 import org.branchgraph.pump.Merger;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
@@ -74,6 +77,36 @@ class LargeMergeTest {
             assertThat(result.getLinks()).isEqualTo(differing(before.links(), after.links()));
           }
           site.assertSound();
+        });
+  }
+
+  @Test
+  void mergeWithoutRoomForItsSecondCopyIsRefusedBeforeItHoldsTheTarget() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site =
+              new Site(
+                  world,
+                  SimSpec.of(3).withShards(1, 1).withRules(rules -> rules.setBalance(false)));
+          SimBranch wide = site.branch("main").fork("wide");
+          for (int i = 0; i < 10 * PIECE_RECORDS; i++) {
+            String id = "grid" + i;
+            wide.write(
+                tx -> tx.create(id, "Grid", Map.of(), ByteString.copyFrom(new byte[100_000])));
+          }
+          // Each piece fits above the reserve of 100 MiB, and all of them do not.
+          for (SimNode node : site.cluster.nodes()) {
+            node.host().store().setRoom(new Room(400 << 20, 106 << 20, 0));
+            node.host().setDiskMillis(100);
+          }
+          world.sleep(2000);
+
+          assertThatThrownBy(() -> merge(site, request(site, "wide", "main")))
+              .hasMessageContaining("no room for another");
+
+          site.branch("main").write(tx -> tx.create("gauge", "Gauge", Map.of()));
+          assertThat(site.branch("main").strong().scan()).hasSize(2);
         });
   }
 
