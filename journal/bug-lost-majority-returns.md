@@ -1,0 +1,13 @@
+# Lost nodes that return together serve the state from before a revival
+
+**Still open.** Found by a model, testing independently. Two nodes were off during `revive`, and were started on their old folders while the survivor was paused.
+They gave old strong reads, and acknowledged commits that were erased when they heard of the revival.
+
+**Cause.** They are a majority of the old groups, and nothing that they can reach knows better. To them, two executions are the same: this one, and one in which all three
+nodes stopped and the third never returns. The second must go on.
+
+**Considered.** Making every start wait for all peers, or for an operator, would stop that second execution, which the fault tests and the guarantees demand. The revival cannot leave a mark on machines that are off.
+
+**What changed.** The procedure and the command now say to start lost nodes only on empty folders.
+
+**Test.** `RevivalOfShardsTest.lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld`, which is expected to fail.

@@ -1,0 +1,11 @@
+# A large merge without room held its target for good
+
+Found by a model, testing independently. It was decided, stopped half written, and left `main` without strong reads until the disk was enlarged.
+
+**Cause.** Nothing checked the room for the second copy, and a refusal of the spool only began the merge anew.
+
+**Fix.** Before it freezes the target, the merge asks the target's nodes for their spare room. A lack of room ends the request with `Unavailable`.
+
+**Cost.** A round of calls, which takes a second if a node is silent. The room is not reserved, so other writers can still take it during the copy.
+
+**Test.** `LargeMergeTest.mergeWithoutRoomForItsSecondCopyIsRefusedBeforeItHoldsTheTarget`.
