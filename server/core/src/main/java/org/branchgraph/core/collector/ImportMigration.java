@@ -4,14 +4,18 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.branchgraph.api.Descent;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -19,6 +23,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -77,11 +82,26 @@ final class ImportMigration {
     return catalog.branches().filter(branch -> branch.getDeletedAt() == 0 && !branch.getMirror());
   }
 
+  /** The branches that live or can come back, and their ancestors. */
+  private static List<Branch> inUse(CatalogView catalog) {
+    Map<Integer, Branch> found = new TreeMap<>();
+    for (Branch leaf : catalog.branches().toList()) {
+      Branch each =
+          leaf.getDeletedAt() == 0 || leaf.getDeletedAt() >= catalog.horizon() ? leaf : null;
+      while (each != null && found.put(each.getId(), each) == null) {
+        each = catalog.branch(each.getParent());
+      }
+    }
+    return found.values().stream()
+        .filter(each -> !each.getMirror() || each.getPublishedCount() > 0)
+        .toList();
+  }
+
   /** Fills in the rows that an older release wrote. */
   private static void survey(Gateway gateway) {
     CatalogView catalog = gateway.catalog().view();
     boolean allOld = OldImports.survey(catalog) == OldImports.Survey.ALL_OLD;
-    List<Branch> old = allOld ? catalog.branches().toList() : writable(catalog).toList();
+    List<Branch> old = allOld ? catalog.branches().toList() : inUse(catalog);
     List<Long> keptFrom =
         Parallel.map(
             gateway.lane(),
@@ -109,13 +129,21 @@ final class ImportMigration {
    * when an upgrade kept the layer's imports. Returns that stamp, or 0.
    */
   private long keptLate() {
-    Layer layer = latest().top();
+    CatalogView catalog = gateway.catalog().view();
+    long stamp =
+        branch.getMirror()
+            ? Snapshots.lastPublished(branch)
+            : new Snapshots(gateway).settle(List.of(branch), deadline());
+    Layer layer = View.layer(branch, stamp, true);
     Version link = lastImport(layer);
-    // What was restored from chunk format 1 was not kept at all.
-    long never = branch.getDescent().getMergesUnknownUntil() == 0 ? 0 : OldImports.NOT_YET;
+    // What came in chunk format 1 was not kept at all.
+    Descent descent = branch.getMirror() ? new Descents(catalog).of(branch) : branch.getDescent();
+    boolean copied = descent.getMergesUnknownUntil() != 0;
     if (link == null) {
-      return never;
+      return copied ? OldImports.NOT_YET : 0;
     }
+    // In a branch that an upgrade has been through, a missing mark is a release.
+    long never = copied || branch.getDeletedAt() != 0 ? OldImports.NOT_YET : 0;
     List<Long> marks = new ArrayList<>();
     Span mark = Spans.of(Keys.kept(Keys.link(link.getKey()).getTarget()));
     reading.history(layer, 0, List.of(mark), (version, index) -> marks.add(version.getStamp()));

@@ -214,6 +214,15 @@ final class Merge {
         page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
   }
 
+  private boolean bringsOldImports(View source, List<View> bases) {
+    return source.withUnkeptImports(gateway.catalog().view()).stream()
+        .anyMatch(
+            old ->
+                bases.stream()
+                    .flatMap(base -> base.layers().stream())
+                    .noneMatch(held -> held.id() == old.id() && held.stamp() >= old.stamp()));
+  }
+
   /** The sides may have exchanged changes that the bases lack until that stamp. */
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
@@ -239,7 +248,7 @@ final class Merge {
           differences -> doubts.list(picks.apply(differences), conflicts));
       hashesDone = 0;
     }
-    ThreeWay threeWay = new ThreeWay(sides, conflicts, edits);
+    ThreeWay threeWay = new ThreeWay(sides, conflicts, edits, bringsOldImports(source, views));
     for (int i = 0; i < views.size(); i++) {
       int base = i;
       Parallel.forEach(

@@ -46,7 +46,11 @@ final class ThreeWay {
   private final Fates fates;
   private final Reroutes reroutes;
 
-  ThreeWay(Sides sides, Conflicts conflicts, Edits edits) {
+  /** The source has imports of release 0.1.0 that are not marked, so all that it brings is kept. */
+  private final boolean keepsAll;
+
+  ThreeWay(Sides sides, Conflicts conflicts, Edits edits, boolean keepsAll) {
+    this.keepsAll = keepsAll;
     this.sides = sides;
     this.conflicts = conflicts;
     this.edits = edits;
@@ -145,6 +149,9 @@ final class ThreeWay {
     }
     boolean kept =
         fields.mergeKept(change, requireNonNullElse(theirs, EntityState.getDefaultInstance()));
+    if (theirs == null && !kept) {
+      keepImport(id);
+    }
     if (theirs == null || fields.mergeTypeAndProps(change, theirs) || newContent || kept) {
       edits.count(1, 0);
     }
@@ -152,6 +159,12 @@ final class ThreeWay {
       edits.write(Records.tombstone(Keys.content(id)));
     } else if (newContent) {
       content.add(id);
+    }
+  }
+
+  private void keepImport(String id) {
+    if (keepsAll) {
+      edits.write(Records.kept(id, true));
     }
   }
 
@@ -242,6 +255,7 @@ final class ThreeWay {
   /** Nor are the links that it has left alone. */
   private void revive(List<String> ids) {
     edits.copyEntities(sides.source(), ids);
+    ids.forEach(this::keepImport);
     forEachLinkOnce(
         sides.source(),
         ids,

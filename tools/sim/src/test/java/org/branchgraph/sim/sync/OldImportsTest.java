@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -7,12 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.runtime.Done;
@@ -147,16 +151,81 @@ class OldImportsTest {
         });
   }
 
-  /** As that release did: it kept nothing, and linked the root to the head. */
+  @Test
+  void riverThatAMergeBringsFromAMirrorOfThatReleaseIsKept() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Site lab = pair.target;
+          pair.sync(0, "main");
+          lab.branch("origin/main").fork("study");
+          importRiver(pair.source);
+          pair.sync(0, "main");
+          alter(lab, "origin/main", row -> row.setImportsKeptFrom(OldImports.NOT_YET));
+
+          MergeRequest.Builder merge = History.request("origin/main", "study");
+          History.send(lab, merge);
+          assertRiverIsKept(lab, "study");
+
+          lab.branch("study")
+              .write(
+                  tx -> {
+                    tx.unlink("reach", "flows", "mouth");
+                    tx.delete("mouth");
+                  });
+          pair.source.branch("main").write(tx -> tx.set("mouth", Map.of("flow", 2)));
+          pair.sync(0, "main");
+          alter(lab, "origin/main", row -> row.setImportsKeptFrom(OldImports.NOT_YET));
+          History.send(lab, merge.setPrefer(MergeRequest.Side.SOURCE));
+          assertRiverIsKept(lab, "study");
+        });
+  }
+
+  @Test
+  void mirrorsAndDeletedParentsThatAnEarlierUpgradePassedOverAreKeptInTheirForks() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          home.branch("main").fork("survey");
+          importRiver(home, "survey");
+          home.branch("survey").fork("orphan");
+          pair.sync(0, "survey");
+          home.client.deleteBranch("survey");
+          home.age();
+          alter(lab, "origin/survey", Branch.Builder::clearDescent);
+          upgrade(home, OldImports.Survey.UNRECORDED);
+          upgrade(lab, OldImports.Survey.UNRECORDED);
+          lab.branch("origin/survey").fork("study");
+          lab.client.collect(false);
+
+          assertRiverIsKept(home, "orphan");
+          assertRiverIsKept(lab, "study");
+        });
+  }
+
+  private static void assertRiverIsKept(Site site, String branch) {
+    List<Entity> entities = site.branch(branch).read(SimTransaction::scan);
+    assertThat(entities).filteredOn(Entity::getKept).extracting(Entity::getId).containsAll(RIVER);
+  }
+
   private static long importRiver(Site site) {
-    site.branch("main")
+    return importRiver(site, "main");
+  }
+
+  /** As that release did: it kept nothing, and linked the root to the head. */
+  private static long importRiver(Site site, String branch) {
+    site.branch(branch)
         .write(
             tx -> {
               RIVER.forEach(id -> tx.create(id, "Reach", Map.of()));
               tx.link("spring", "flows", "reach");
               tx.link("reach", "flows", "mouth");
             });
-    return site.branch("main")
+    return site.branch(branch)
         .write(tx -> tx.edit(Edit.newBuilder().setLink(attachment()).build()));
   }
 
@@ -174,8 +243,18 @@ class OldImportsTest {
   }
 
   private static void upgrade(Site site, OldImports.Survey found) {
+    change(site, update -> OldImports.setSurvey(update, found));
+    site.client.collect(false);
+  }
+
+  private static void alter(Site site, String branch, UnaryOperator<Branch.Builder> how) {
+    change(
+        site,
+        update -> update.put(how.apply(requireNonNull(update.branchNamed(branch)).toBuilder())));
+  }
+
+  private static void change(Site site, Consumer<Catalog.Update> change) {
     Gateway gateway = site.cluster.node(0).gateway();
-    Consumer<Catalog.Update> change = update -> OldImports.setSurvey(update, found);
     var unused =
         gateway
             .lane()
@@ -185,6 +264,5 @@ class OldImportsTest {
                   return Done.DONE;
                 });
     site.world.sleep(500);
-    site.client.collect(false);
   }
 }
