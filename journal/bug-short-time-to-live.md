@@ -6,10 +6,10 @@
 
 **Cause.** The node's old copy lacked the latest heartbeats, which looked like a gap in the cluster's time. The fork's row counted that gap, the catalog never recorded it, and the difference was taken off.
 
-**Fix.** An update that sees a gap guards the heartbeat's row (`Ages.confirmedBy`). If the gap is only the copy's, it runs again on a fresh one. `ttl` and `restore` do the same.
+**Fix.** An update that sets a time to live guards the heartbeat's row. It so runs again if its copy was old, or if it was held up for over a beat (5 s) on its way. A restore, or a call for over 1,000 forks, could be starved by that, and guards the row only if it sees a gap (`Ages.confirmedBy`).
 
-**Cost.** None without a gap.
+**Cost.** A change that meets a heartbeat runs twice.
 
-**Other ways.** Always guarding the heartbeat would let it starve a call for 20,000 forks.
+**Other ways.** The first fix guarded only on a gap, which missed an update that was worked out before the pause and sent after it. A time to live counts from when the fork is made, so one whose answer alone is held up has less of it left, and nothing can mend that.
 
-**Tests.** `OldCopyTest.missedHeartbeatsDoNotShortenATimeToLive`.
+**Tests.** `OldCopyTest.missedHeartbeatsDoNotShortenATimeToLive` and `aTimeToLiveCountsFromWhenTheForkReachesTheCatalog`.

@@ -219,3 +219,13 @@ These follow from [that fix](bug-stamps-ahead-of-the-clock.md).
 | `TimeOfDayTest.aTimeThatNoStampStandsForIsRefused` closes a stamp ahead of the clock, where it forced an election | An election no longer makes such a time. The demands are the same. |
 | `FreshnessTest.aClientCannotTakeAShardsClockIntoTheFuture` takes its wild stamp from the present, and allows a lead of 0.1 s for 3.1 | Its reads now wait for their stamps, so 25 s after its start is no longer the future. |
 | `DamageTest.commitsThatOnlyADamagedReplicasLogHoldsSurvive` rules out checkpoints | The failover takes a second longer, and on one seed a checkpoint then dropped the entries, so that only the node that stays down had the commits. Now the log holds them on every seed, as the test's name demands. |
+
+## The feed's batches
+
+`FeedTest.aBystanderHearsOfManyChangesAtOnceAndOfAllInALull` demanded that a node hear of streaming forks late, which is the [bug](bug-streamed-forks-unreadable.md).
+In its place, a node that is cut off 100 ms after such a fork must be able to read it.
+
+## The named writer's last commit
+
+`Rights.finish` demanded that one of the named writer's single tries succeed at once when the faults had ended. On one seed they came 15 ms after full disks had been freed,
+before the nodes had looked again. That commit is now repeated while it is `Unavailable`, and must still land. The checks on who may commit did not change.

@@ -1,5 +1,7 @@
 # Background work in the night
 
+> The batches of routine changes and the promises for streaming forks [broke a promise, and are gone](bug-streamed-forks-unreadable.md).
+
 ## The problem
 
 Profiles of the night on 60 nodes, with a retention of 60 s and a pass every 20 s, gave these µs a commit: pruning 17, the mark's scans 15,

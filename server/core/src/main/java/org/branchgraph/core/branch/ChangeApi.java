@@ -19,7 +19,6 @@ import org.branchgraph.core.transaction.Gateway;
 
 /** The calls before and after a {@link ClientChange}. */
 public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
-  private static final long REFRESH_MILLIS = 500;
 
   public void register(Api api) {
     api.serve(
@@ -34,8 +33,6 @@ public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
     Catalog catalog = gateway.catalog();
     if (!catalog.isInReach()) {
       catalog.refresh(deadline);
-    } else if (catalog.isBehindOnPurpose()) {
-      catalog.refreshIfReachable(deadline.within(REFRESH_MILLIS));
     }
     byte[] seed = new byte[Tokens.SEED_BYTES];
     secrets.nextBytes(seed);

@@ -32,6 +32,7 @@ import org.branchgraph.core.view.Views;
 /** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
 record Forks(Gateway gateway) {
   private static final int FORKS_MAX = 20_000;
+  private static final int QUICK_FORKS_MAX = 1000;
 
   Receipt fork(Caller caller, ForkRequest request, Deadline deadline) {
     Receipt receipt =
@@ -65,15 +66,22 @@ record Forks(Gateway gateway) {
       if (request.getAt() == 0 && !parent.getMirror() && point.stamp() < update.horizon()) {
         throw UNAVAILABLE.because("the fork took longer than retention; try again");
       }
-      update.doNotHurry();
+
       Branch mortal =
-          ttl == 0
-              ? fork
-              : Ages.confirmedBy(update, gateway.clock().now())
-                  .expireIn(ttl, fork.toBuilder())
-                  .build();
+          ttl == 0 ? fork : ages(update, request).expireIn(ttl, fork.toBuilder()).build();
       return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
     };
+  }
+
+  /**
+   * An update that rests on the heartbeat runs again if it is held up, and so counts a time to live
+   * from when it is made. But one that takes about as long as a beat would never get through.
+   */
+  private Ages ages(Catalog.Update update, ForkRequest request) {
+    long now = gateway.clock().now();
+    return request.getNamesCount() <= QUICK_FORKS_MAX
+        ? Ages.at(update, now)
+        : Ages.confirmedBy(update, now);
   }
 
   private static void check(ForkRequest request) {
@@ -95,10 +103,10 @@ record Forks(Gateway gateway) {
   Layer closedAt(Branch branch, long stamp, Deadline deadline) {
     Views views = gateway.views();
     if (stamp == 0) {
-      return views.forkPoint(branch, deadline).top();
+      return views.latest(branch, deadline).top();
     }
     View asked = views.at(branch, stamp, deadline);
-    if (!branch.getMirror() && stamp > views.forkPoint(branch, deadline).stamp()) {
+    if (!branch.getMirror() && stamp > views.latest(branch, deadline).stamp()) {
       throw INVALID_ARGUMENT.because("stamp " + stamp + " lies in the future");
     }
     List<Span> root = List.of(Spans.of(Keys.header(Keys.ROOT)));

@@ -127,11 +127,7 @@ public final class Janitor {
   private <T> void inBatches(Iterable<T> items, BiConsumer<Catalog.Update, T> change) {
     for (List<T> batch : Iterables.partition(items, BATCH)) {
       catalog.change(
-          lane.deadline(STEP_MILLIS),
-          update -> {
-            update.doNotHurry();
-            batch.forEach(item -> change.accept(update, item));
-          });
+          lane.deadline(STEP_MILLIS), update -> batch.forEach(item -> change.accept(update, item)));
     }
   }
 }

@@ -72,7 +72,7 @@ public record Lifecycle(Gateway gateway) {
               requireMortal(branch);
               requireMayDelete(caller, branch);
               markDeleted(update, branch);
-              update.doNotHurry();
+
               return Receipt.newBuilder().addBranches(branch.getId());
             });
     log(caller, "deleted", receipt);
@@ -147,7 +147,7 @@ public record Lifecycle(Gateway gateway) {
               if (request.hasTtlMillis()) {
                 requireMortal(branch);
                 requireMayDelete(caller, branch);
-                Ages.confirmedBy(update, gateway.clock().now()).expireIn(ttl, altered);
+                Ages.at(update, gateway.clock().now()).expireIn(ttl, altered);
               }
               if (request.hasWriters()) {
                 requireMayProtect(caller, branch);

@@ -18,11 +18,6 @@ public interface Catalog {
   /** The most by which this node's copy may lag, which is always over 5 s. Never waits. */
   long ageMillis();
 
-  /**
-   * Whether this node's copy may lack {@linkplain Update#doNotHurry unhurried} changes for long.
-   */
-  boolean isBehindOnPurpose();
-
   /** Waits for a view with every update that was acknowledged before this call. */
   CatalogView refresh(Deadline deadline);
 
@@ -66,9 +61,6 @@ public interface Catalog {
     void remove(Table<?> table, String key);
 
     void raiseHorizon(long horizon);
-
-    /** Lets the change reach other nodes a few seconds late. Whoever needs it must refresh. */
-    void doNotHurry();
 
     /** The same rows without guards, for choices that stay right if they have changed. */
     CatalogView unguarded();

@@ -178,7 +178,7 @@ public final class CatalogMachine implements StateMachine {
             .build(),
         batch);
     ledger.apply(delta.build(), batch);
-    bulletin.announce(delta.build());
+    bulletin.announce();
   }
 
   private boolean holds(Guard guard, Amendment amendment) {

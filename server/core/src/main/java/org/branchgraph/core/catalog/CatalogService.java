@@ -82,10 +82,6 @@ public final class CatalogService {
     return feed.ageMillis(nanos);
   }
 
-  boolean isFeedBusy() {
-    return feed.isBusy();
-  }
-
   Edition edition() {
     return copy.current();
   }
@@ -121,7 +117,7 @@ public final class CatalogService {
   public void adopt(Delta delta) {
     if (delta.getVersion() > copy.current().version()) {
       copy.apply(delta, new Batch());
-      bulletin.announce(delta);
+      bulletin.announce();
       watchers.forEach(watcher -> watcher.accept(delta));
     }
   }

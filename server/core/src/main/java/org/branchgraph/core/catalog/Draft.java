@@ -24,8 +24,6 @@ public final class Draft implements Catalog.Update {
   private final Map<String, Guard> guards = new TreeMap<>();
   private final Map<String, RowChange> changes = new TreeMap<>();
 
-  private boolean unhurried;
-
   Draft(Edition base) {
     this.base = base;
   }
@@ -60,10 +58,7 @@ public final class Draft implements Catalog.Update {
         .setId(id)
         .setBase(base.version())
         .addAllGuards(guards.values())
-        .addAllChanges(
-            changes.values().stream()
-                .map(each -> each.toBuilder().setUnhurried(unhurried).build())
-                .toList())
+        .addAllChanges(changes.values())
         .build();
   }
 
@@ -140,11 +135,6 @@ public final class Draft implements Catalog.Update {
     if (horizon > horizon()) {
       Figure.HORIZON.set(this, horizon);
     }
-  }
-
-  @Override
-  public void doNotHurry() {
-    unhurried = true;
   }
 
   @Override

@@ -31,7 +31,7 @@ final class Feed {
   private final CatalogService service;
   private final Bulletin bulletin;
   private volatile Deadline freshUntil;
-  private volatile boolean busy;
+
   private volatile @Nullable Long askedNanos;
 
   Feed(Rpc rpc, Ledger copy, Bulletin bulletin, CatalogService service) {
@@ -55,19 +55,13 @@ final class Feed {
     return asked == null ? Long.MAX_VALUE : (nanos - asked) / 1_000_000 + 2 * Bulletin.POLL_MILLIS;
   }
 
-  /** Whether unhurried changes may be held back on their way here. Any lane may ask. */
-  boolean isBusy() {
-    return busy;
-  }
-
   /** A copy that is not fed itself sends its children elsewhere. */
   private CatalogAnswer relay(CatalogQuestion question) {
     if (!isFresh(lane.nanos())) {
       throw UNAVAILABLE.because("node " + rpc.self() + " does not hear from the catalog");
     }
     copy.requireSameCluster(question);
-    CatalogAnswer answer = bulletin.poll(question);
-    return answer.toBuilder().setBusy(busy || answer.getBusy()).build();
+    return bulletin.poll(question);
   }
 
   void run() {
@@ -87,11 +81,11 @@ final class Feed {
     for (Deadline keep = lane.deadline(KEEP_PARENT_MILLIS); !keep.passed(); ) {
       Deadline deadline = lane.deadline(Bulletin.POLL_MILLIS);
       long asked = lane.nanos();
-      CatalogAnswer answer =
-          parent == null
-              ? service.askLeader(POLL_LEADER, null, deadline)
-              : service.ask(parent, POLL_COPY, null, deadline);
-      busy = answer.getBusy();
+      if (parent == null) {
+        service.askLeader(POLL_LEADER, null, deadline);
+      } else {
+        service.ask(parent, POLL_COPY, null, deadline);
+      }
       askedNanos = asked;
       freshUntil = lane.deadline(Bulletin.POLL_MILLIS);
     }

@@ -26,11 +26,6 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   }
 
   @Override
-  public boolean isBehindOnPurpose() {
-    return service.isFeedBusy();
-  }
-
-  @Override
   public CatalogView refresh(Deadline deadline) {
     lane.on(
             control,

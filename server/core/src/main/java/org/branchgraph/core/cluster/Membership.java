@@ -29,7 +29,6 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Headroom;
-import org.branchgraph.core.shard.Promises;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.RowCache;
@@ -120,7 +119,7 @@ public final class Membership {
     Replicas replicas =
         new Replicas(
             rpc, parts.store(), parts.clock(), router, rows, pastBytes, headroom, hosting::born);
-    Promises.serve(rpc, replicas);
+
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
     shardSites.put(rpc, site);
     attend(site);

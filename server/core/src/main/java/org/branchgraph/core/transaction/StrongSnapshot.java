@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -115,6 +116,9 @@ final class StrongSnapshot implements Snapshot {
         frozen ? null : readLatest(request.clone(), spans, first ? lowest : 0, deadline);
     if (reply == null || reply.validUntil() < stamp) {
       reply = get(request.setStamp(stamp), spans, deadline);
+    }
+    if (first && reply.retired()) {
+      throw NoBranch.anyMore();
     }
     oldest = first ? stamp : oldest;
     List<Page> pages = inherited.under(reply.pages());

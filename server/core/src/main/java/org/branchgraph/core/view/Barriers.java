@@ -16,8 +16,6 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.Promises;
-import org.branchgraph.core.shard.RefreshRequest;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
@@ -29,10 +27,6 @@ import org.branchgraph.core.shard.Upkeep;
  * that promise, a later write could be stamped below a fork and leak into it.
  */
 final class Barriers {
-  /**
-   * @param logged whether the followers must be able to serve the stamp at once
-   */
-  private record Wish(boolean logged, Deadline deadline) {}
 
   private final Router router;
   private final Catalog catalog;
@@ -40,7 +34,7 @@ final class Barriers {
   private final Lane lane;
 
   /** Only for branches on several shards, where concurrent callers save much by sharing. */
-  private final Map<Integer, Batcher<Wish, Long>> shared = new HashMap<>();
+  private final Map<Integer, Batcher<Deadline, Long>> shared = new HashMap<>();
 
   Barriers(Router router, Catalog catalog, Clock clock) {
     this.router = router;
@@ -49,7 +43,7 @@ final class Barriers {
     lane = router.lane();
   }
 
-  long pass(Branch branch, boolean logged, Deadline deadline) {
+  long pass(Branch branch, Deadline deadline) {
     if (catalog.view().onlyShardOf(branch.getId()) != null) {
       return close(List.of(branch), 0, deadline);
     }
@@ -57,27 +51,18 @@ final class Barriers {
     return shared
         .computeIfAbsent(
             branch.getId(),
-            unused ->
-                new Batcher<>(
-                    lane,
-                    all ->
-                        close(
-                            List.of(branch), 0, all.stream().anyMatch(Wish::logged), longest(all))))
-        .submit(new Wish(logged, deadline))
+            unused -> new Batcher<>(lane, all -> close(List.of(branch), 0, longest(all))))
+        .submit(deadline)
         .await(deadline, "a majority of the shards of '" + branch.getName() + "'");
   }
 
-  private Deadline longest(List<Wish> wishes) {
-    return new Deadline(
-        lane, wishes.stream().mapToLong(wish -> wish.deadline().nanos()).max().orElseThrow());
+  private Deadline longest(List<Deadline> deadlines) {
+    return new Deadline(lane, deadlines.stream().mapToLong(Deadline::nanos).max().orElseThrow());
   }
 
   /** One stamp for all the branches, at least so far above what their shards have issued. */
   long close(List<Branch> branches, long margin, Deadline deadline) {
-    return close(branches, margin, true, deadline);
-  }
 
-  private long close(List<Branch> branches, long margin, boolean logged, Deadline deadline) {
     // A mirror's fork point is another cluster's stamp, and nothing commits on a mirror.
     long floor =
         branches.stream()
@@ -92,7 +77,7 @@ final class Barriers {
               + margin;
 
       List<ReplicaStatus> after =
-          onShards(branches, deadline, shard -> closeShard(shard, stamp, logged, deadline));
+          onShards(branches, deadline, shard -> closeShard(shard, stamp, deadline));
       // A majority in the same term proves that whoever gave the clock was no deposed leader.
       if (reigns(before).equals(reigns(after))) {
         return stamp;
@@ -101,15 +86,9 @@ final class Barriers {
     }
   }
 
-  private ReplicaStatus closeShard(Shard shard, long stamp, boolean logged, Deadline deadline) {
-    return logged
-        ? router.leaderCall(
-            shard.getId(), ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).build(), deadline)
-        : router.leaderCall(
-            shard.getId(),
-            Promises.PROMISE,
-            RefreshRequest.newBuilder().setStamp(stamp).build(),
-            deadline);
+  private ReplicaStatus closeShard(Shard shard, long stamp, Deadline deadline) {
+    return router.leaderCall(
+        shard.getId(), ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).build(), deadline);
   }
 
   private ReplicaStatus status(Shard shard, Deadline deadline) {

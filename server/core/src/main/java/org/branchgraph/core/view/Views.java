@@ -107,25 +107,13 @@ public final class Views {
 
   /** Holds every commit acknowledged before this call, and no commit can join it later. */
   public View latest(Branch branch, Deadline deadline) {
-    return latest(branch, true, deadline);
-  }
-
-  /**
-   * As {@link #latest}. While forks stream in, an entry for each in every shard's log would cost
-   * more than the commits, so for up to a second only the leaders may be able to serve the stamp.
-   */
-  public View forkPoint(Branch branch, Deadline deadline) {
-    return latest(branch, !catalog.isBehindOnPurpose(), deadline);
-  }
-
-  private View latest(Branch branch, boolean logged, Deadline deadline) {
     if (branch.getMirror()) {
       catalog.refresh(deadline);
       Branch current = branch(BranchRef.of(branch), deadline);
       return current.getMirror() ? published(current) : latest(current, deadline);
     }
     clock.requireAgreed();
-    return View.of(catalog.view(), branch, barriers.pass(branch, logged, deadline));
+    return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
   }
 
   /**

@@ -52,7 +52,7 @@ class DeletedNamesTest {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(NODES));
           SimClient owner = cluster.client().withTimeout(30_000);
           owner.branch("main").fork("kept");
-          // So many that the next changes are passed on late.
+
           for (int i = 0; i < 30; i++) {
             owner.branch("main").fork("study");
             owner.deleteBranch("study");

@@ -18,31 +18,26 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
-/** While forks come and go, nodes hear of them in batches, and no client can tell. */
+/** While forks come and go, every node hears of each at once. */
 class FeedTest {
   private static final int NODES = 8;
 
   @Test
-  void aBystanderHearsOfManyChangesAtOnceAndOfAllInALull() {
+  void aNodeThatIsCutOffReadsTheForkThatWasMadeJustBefore() {
     Seeds.run(
-        2,
+        8,
         world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(NODES));
-          SimClient client = cluster.client(cluster.node(0));
-          SimNode bystander = cluster.node(NODES - 1);
-          churn(world, client, 30);
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimNode alone = cluster.bystander();
+          SimClient client = cluster.client(world.seed() % 2 == 0 ? alone : cluster.leaderOf(0));
+          Checks.create(client.branch("main"), "e", 20);
+          churn(world, client, 40);
+          SimBranch last = client.branch("main").fork("last");
+          world.sleep(100);
+          cluster.isolate(List.of(alone));
+          world.sleep(8000);
 
-          int updates = 0;
-          for (int i = 0; i < 50; i++) {
-            long before = version(bystander);
-            churn(world, client, 1);
-            updates += version(bystander) > before ? 1 : 0;
-          }
-
-          assertThat(updates).isBetween(4, 16);
-          long last = version(cluster.node(0));
-          world.sleep(1500);
-          assertThat(version(bystander)).isGreaterThanOrEqualTo(last);
+          assertThat(cluster.client(alone).branch(last).weak().scan()).hasSize(21);
         });
   }
 
@@ -105,9 +100,5 @@ class FeedTest {
       client.deleteBranch("brief");
       world.sleep(100);
     }
-  }
-
-  private static long version(SimNode node) {
-    return node.gateway().catalog().view().version();
   }
 }
