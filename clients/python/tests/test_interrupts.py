@@ -21,8 +21,7 @@ def interrupted(call: Callable[[], object], point: int) -> bool:
     def count(frame: FrameType, event: str, argument: object) -> None:
         callers = (frame, frame.f_back)
         ours = any(each and "branchgraph/_" in each.f_code.co_filename for each in callers)
-        finalizer = any(each and each.f_code.co_name == "__del__" for each in callers)
-        if event in ("call", "c_return") and ours and not finalizer and next(points) == point:
+        if event in ("call", "c_return") and ours and next(points) == point:
             raise KeyboardInterrupt
 
     sys.setprofile(count)
@@ -44,7 +43,6 @@ def has_committed(transaction: Transaction) -> bool:
         return False
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize(
     "call", [lambda tx: tx.get("a"), Transaction.commit, Transaction.commit_async]
 )
@@ -69,3 +67,18 @@ def test_an_interrupted_transaction_is_whole_or_failed_and_holds_up_no_close(
     assert 50 < point < 9_999
     closer = ThreadPoolExecutor(1)
     closer.submit(db.close).result(120)
+
+
+def test_a_finished_transaction_runs_no_finalizer_that_could_swallow_an_interrupt(
+    branch: Branch,
+) -> None:
+    finished = [branch.transaction("weak")]
+    finished[0].add("a", {"flow": 1})
+    finished[0].commit_async().result()
+    branch.run(lambda tx: tx.get("a"))
+    branch._nodes.pipeline.drain()
+    calls: list[str] = []
+    sys.setprofile(lambda frame, event, _: calls.append(frame.f_code.co_filename))
+    finished.clear()
+    sys.setprofile(None)
+    assert set(calls) <= {__file__}

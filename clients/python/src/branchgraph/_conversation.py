@@ -1,6 +1,7 @@
 """One transaction's requests, and the search for a commit whose reply was lost."""
 
 import threading
+import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -104,6 +105,7 @@ class Conversation:
         """Its work would hold up the lane that leads the branch, and may take long."""
         self.pipeline = route.nodes.pipeline
         self._session: Session | None = None
+        self._when_forgotten: weakref.finalize[[int], Conversation] | None = None
         self._route = route
         self._begin = begin
         self._rerunnable = rerunnable
@@ -115,10 +117,6 @@ class Conversation:
         self._begun: _Attempt | None = None
         self._in_call = False
         self._failure: Error | None = None
-
-    def __del__(self) -> None:
-        # A forgotten transaction would otherwise hold what it read for as long as the client lives.
-        self.leave()
 
     def read(self, operation: Request) -> Reply:
         """Sends the unsent edits and then an operation. After an error, the transaction is over."""
@@ -218,10 +216,19 @@ class Conversation:
     def ended(self) -> None:
         """Notes that the node has ended the transaction."""
         self._session = None
+        if self._when_forgotten is not None:
+            self._when_forgotten.detach()
+
+    def _open_on(self, session: Session) -> None:
+        # A forgotten transaction would otherwise hold what it read for as long as the client lives.
+        # A `__del__` would run for every transaction, and a Ctrl-C that falls into one is lost.
+        self._when_forgotten = weakref.finalize(self, session.roll_back, self._id)
+        self._session = session
 
     def leave(self) -> None:
         """Tells the node to drop the transaction, without waiting."""
-        session, self._session = self._session, None
+        session = self._session
+        self.ended()
         if session is not None:
             session.roll_back(self._id)
 
@@ -273,7 +280,8 @@ class Conversation:
         )
         deadline = attempts.attempt_deadline() if small else attempts.deadline
         if self._session is None:
-            self._session, self._id = session, next(self._route.nodes.sequence)
+            self._id = next(self._route.nodes.sequence)
+            self._open_on(session)
             self._begin.own_last = self._route.own_last
             self._begin.fresh_only = attempts.wants_fresh()
             (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
@@ -309,7 +317,8 @@ class Conversation:
             cause = NodeLost(f"nothing was committed; {lost}")
         else:
             if reply.committed.unfinished:
-                self._session, self._sent = attempt.session, None
+                self._open_on(attempt.session)
+                self._sent = None
             if not reply.HasField("problem"):
                 attempt.node.committed_at = monotonic()
                 return reply

@@ -75,9 +75,6 @@ class _Outcome(Future[int]):
         super().__init__()
         self._condition = _Condition()
 
-    def __del__(self) -> None:
-        self.report()
-
     def result(self, timeout: float | None = None) -> int:
         self.exception(timeout)
         return super().result()
@@ -93,6 +90,7 @@ class _Outcome(Future[int]):
 
     def fail(self, error: BaseException) -> None:
         self._error = _UnreadError(error)
+        weakref.finalize(self, self._error.report)
         self.set_exception(error)
 
     def report(self) -> None:
