@@ -2,7 +2,7 @@ package org.branchgraph.files;
 
 import java.nio.file.Path;
 
-/** A file cannot be imported. The message names the file, the line and the cause. */
+/** A file cannot be imported or written. The message names the file, the line and the cause. */
 public final class BadFileException extends RuntimeException {
   BadFileException(Path file, String cause) {
     super(file + ": " + cause);

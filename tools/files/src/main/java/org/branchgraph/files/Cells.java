@@ -4,6 +4,7 @@ import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.io.CharSource;
+import de.siegmar.fastcsv.reader.CommentStrategy;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -33,6 +34,10 @@ final class Cells implements AutoCloseable {
       "; write a quote in a cell as \"\", or pass --quotes backslash if the file has \\\" for it, or"
           + " --quotes none if quotes are ordinary characters";
 
+  /** Far over the limit on props, so that a wide table is refused for that, with its cause. */
+  private static final int CELLS_MAX = 1 << 20;
+
+  private static final CharMatcher COMMENT_MARK = CharMatcher.is(LineStarts.COMMENT);
   private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
 
   /**
@@ -82,6 +87,7 @@ final class Cells implements AutoCloseable {
       } while (text.read() == ' ');
     }
     text.reset();
+    var lines = new BufferedReader(new LineStarts(text, file.options().comment));
     FieldModifier stripUnquoted =
         new FieldModifier() {
           @Override
@@ -89,19 +95,22 @@ final class Cells implements AutoCloseable {
             if (inQuotes) {
               quoted.set(index);
             }
-            return inQuotes ? cell : cell.strip();
+            return inQuotes ? COMMENT_MARK.removeFrom(cell) : cell.strip();
           }
         };
     this.reader =
         CsvReader.builder()
             .fieldSeparator(delimiter)
             .quoteCharacter(dialect.quotes() == Quotes.NONE ? NO_QUOTE : '"')
+            .commentCharacter(LineStarts.COMMENT)
+            .commentStrategy(CommentStrategy.SKIP)
             .allowExtraFields(true)
             .allowMissingFields(true)
             .trimWhitespacesAroundQuotes(delimiter != '\t' && delimiter != ' ')
             .build(
-                CsvRecordHandler.of(handler -> handler.fieldModifier(stripUnquoted)),
-                dialect.quotes() == Quotes.BACKSLASH ? new BackslashReader(text) : text);
+                CsvRecordHandler.of(
+                    handler -> handler.fieldModifier(stripUnquoted).maxFields(CELLS_MAX)),
+                dialect.quotes() == Quotes.BACKSLASH ? new BackslashReader(lines) : lines);
     this.records = reader.iterator();
   }
 

@@ -37,6 +37,11 @@ final class DelimitedFile implements Table {
   }
 
   @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
   public boolean hasSemicolons() {
     return layout.dialect().delimiter() == ';';
   }
@@ -48,6 +53,9 @@ final class DelimitedFile implements Table {
     }
     header.notes().forEach(notes);
     List<String> formatRow = layout.formatRow();
+    if (layout.isRdb()) {
+      notes.accept("the line under the header is left out, as the format row of an RDB table");
+    }
     String comment = options.comment == null && layout.isRdb() ? "#" : options.comment;
     var filled = new BitSet();
     Row last = null;
@@ -56,7 +64,7 @@ final class DelimitedFile implements Table {
         List<String> cells = line.cells();
         // Files that were joined end to end repeat their header.
         if (line.number() < layout.line()
-            || (options.header && cells.equals(layout.titles()))
+            || (options.header && layout.repeatsHeader(cells))
             || cells.equals(formatRow)
             || (comment != null && line.beginsWith(comment))) {
           continue;
@@ -87,6 +95,9 @@ final class DelimitedFile implements Table {
           line.number(),
           "%s may begin a comment; pass --comment '#' if it does, or --text-column 1 if it is data"
               .formatted(quote(first)));
+    }
+    if (options.header && layout.reordersHeader(line.cells())) {
+      throw file.error(line.number(), Layout.OTHER_HEADER);
     }
     if (!layout.fits(line)) {
       throw file.error(

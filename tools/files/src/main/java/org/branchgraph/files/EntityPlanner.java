@@ -3,22 +3,24 @@ package org.branchgraph.files;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.Graph.ROOT;
+import static org.branchgraph.files.RiverEnd.canonical;
+import static org.branchgraph.files.RiverEnd.ids;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
@@ -41,7 +43,11 @@ final class EntityPlanner {
     final String id;
     final List<Fact> rows = new ArrayList<>();
     final Set<Sheet> sheets = new LinkedHashSet<>();
-    final Map<String, Set<String>> idsNamedByProp = new HashMap<>();
+    final Map<Role, List<RiverEnd>> riverEnds = new EnumMap<>(Role.class);
+
+    /** The links of its rows in river tables, by the end that it is. */
+    final ListMultimap<Role, Link> riverLinks = ArrayListMultimap.create(0, 1);
+
     @Nullable Fact firstMention;
     long number = -1;
     boolean isSource;
@@ -109,6 +115,9 @@ final class EntityPlanner {
     if (fact.number() >= 0) {
       plan.outline.setEnd(fact.number(), source, subject.number);
     }
+    if (fact.body().byteSize() > 0) {
+      subject.riverLinks.put(source ? Role.SOURCE : Role.TARGET, Link.of(fact.link()));
+    }
   }
 
   private void planBatch() {
@@ -125,11 +134,13 @@ final class EntityPlanner {
     }
     boolean all = options.existing == Existing.REPLACE_ALL;
     graph.linksFrom(
-        existing(each -> each.isSource || each.hasAllLinksListed || all), this::judgeOutgoing);
+        existing(each -> each.isSource || each.hasAllLinksListed || all),
+        link -> judge(link, requireNonNull(batch.get(link.source())), Role.SOURCE));
     Predicate<Sheet> upstream = sheet -> sheet.isOwnEnd(Role.TARGET);
     graph.linksTo(
         existing(each -> each.isDeleted || each.sheets.stream().anyMatch(upstream)),
-        this::judgeIncoming);
+        link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
+    batch.values().forEach(this::settleRivers);
     progress.add(batch.size());
     batch.clear();
   }
@@ -138,6 +149,7 @@ final class EntityPlanner {
   private void update(Subject subject, @Nullable Entity old, Entity row, Collection<Sheet> sheets) {
     plan.entities.increment();
     if (old == null) {
+      checkSize(subject, Map.of(), row.props());
       write(subject, Edit.newBuilder().setCreate(Edits.encode(row)).build());
       return;
     }
@@ -154,9 +166,16 @@ final class EntityPlanner {
         || !old.kept()
         || !row.content().isEmpty()
         || !(row.type().isEmpty() || row.type().equals(old.type()))) {
+      checkSize(subject, old.props(), props);
       Map<String, Object> given = Maps.filterKeys(props, row.props()::containsKey);
       Entity put = new Entity(row.id(), row.type(), given, row.content(), row.kept());
       write(subject, Edits.put(put, Sets.difference(old.props().keySet(), props.keySet())));
+    }
+  }
+
+  private void checkSize(Subject subject, Map<String, Object> before, Map<String, Object> after) {
+    if (!subject.rows.isEmpty()) {
+      plan.checkSize(subject.rows.getFirst(), before, after);
     }
   }
 
@@ -201,60 +220,58 @@ final class EntityPlanner {
     }
   }
 
-  private void judgeOutgoing(Link link) {
-    Subject source = requireNonNull(batch.get(link.source()));
-    if (source.isDeleted) {
-      pass(link, Tag.GOES);
-    } else if (!passIfOwn(link, source, Role.SOURCE) && staging.linkTypes.contains(link.type())) {
-      boolean described = source.hasAllLinksListed || options.existing == Existing.REPLACE_ALL;
-      Tag fate = described ? fateOfDescribed(link) : Tag.STAYS;
-      boolean inferred = source.rows.isEmpty() && options.existing == Existing.REPLACE;
-      pass(link, fate == Tag.GOES && inferred ? Tag.UNLISTED : fate);
+  private void judge(Link link, Subject subject, Role end) {
+    if (subject.isDeleted) {
+      boolean blocks = end == Role.TARGET && !link.source().equals(ROOT);
+      pass(link, blocks ? Tag.BLOCKS : Tag.GOES);
+    } else if (riverEnds(subject, end).stream().noneMatch(river -> river.takes(link))) {
+      passUnowned(link, subject, end);
     }
   }
 
-  private void judgeIncoming(Link link) {
-    Subject target = requireNonNull(batch.get(link.target()));
-    if (target.isDeleted) {
-      pass(link, link.source().equals(ROOT) ? Tag.GOES : Tag.BLOCKS);
-    } else if (!passIfOwn(link, target, Role.TARGET) && staging.linkTypes.contains(link.type())) {
+  private List<RiverEnd> riverEnds(Subject subject, Role end) {
+    return subject.riverEnds.computeIfAbsent(
+        end,
+        _ ->
+            subject.sheets.stream()
+                .filter(sheet -> sheet.isOwnEnd(end))
+                .map(
+                    sheet -> new RiverEnd(plan, sheet, requireNonNull(stored.get(subject.id)), end))
+                .toList());
+  }
+
+  private void settleRivers(Subject subject) {
+    subject.riverEnds.forEach(
+        (end, rivers) -> {
+          for (RiverEnd river : rivers) {
+            river
+                .settle(subject.rows.getFirst(), subject.riverLinks.get(end))
+                .forEach(link -> passUnowned(link, subject, end));
+          }
+        });
+  }
+
+  private void passUnowned(Link link, Subject subject, Role end) {
+    if (!staging.linkTypes.contains(link.type())) {
+      return;
+    } else if (end == Role.TARGET) {
       pass(link, fateOfDescribed(link));
+      return;
     }
+    boolean described = subject.hasAllLinksListed || options.existing == Existing.REPLACE_ALL;
+    Tag fate = described ? fateOfDescribed(link) : Tag.STAYS;
+    if (fate == Tag.GOES && subject.rows.isEmpty() && options.existing == Existing.REPLACE) {
+      fate = Tag.UNLISTED;
+    } else if (fate == Tag.DOUBTFUL
+        && riverEnds(subject, end).stream().anyMatch(river -> river.mayOverlook(link))) {
+      fate = Tag.SUSPECT;
+    }
+    pass(link, fate);
   }
 
   private Tag fateOfDescribed(Link link) {
     Tag fate = options.existing == Existing.ASK ? Tag.DOUBTFUL : Tag.STAYS;
     return !staging.isImported(link) ? Tag.STAYS : options.existing.replaces() ? Tag.GOES : fate;
-  }
-
-  /**
-   * Passes on the link if it came from the entity's earlier row, as the prop that names its far end
-   * shows. Earlier releases copied the row's columns onto it, and those copies go.
-   */
-  private boolean passIfOwn(Link link, Subject subject, Role end) {
-    Entity old = requireNonNull(stored.get(subject.id));
-    String other = canonical(end == Role.SOURCE ? link.target() : link.source());
-    for (Sheet sheet : subject.sheets) {
-      String prop = sheet.farEnd();
-      if (sheet.isOwnEnd(end)
-          && subject
-              .idsNamedByProp
-              .computeIfAbsent(prop, _ -> ids(old.props().get(prop)))
-              .contains(other)
-          && isOfTable(link, sheet, old)
-          && staging.isImported(link)) {
-        Map<String, Object> props = new LinkedHashMap<>(link.props());
-        boolean all = options.existing.replaces();
-        props.replaceAll(
-            (name, value) ->
-                sheet.entities.covers(name) && (all || value.equals(old.props().get(name)))
-                    ? null
-                    : value);
-        pass(Edits.with(link, link.key(), props), Tag.GOES);
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A row that joins two other entities gives up its old link when it names other ends. */
@@ -273,7 +290,8 @@ final class EntityPlanner {
     graph.linksFrom(
         Stream.of(source.toString(), canonical(source)).distinct().filter(Names::isValid).toList(),
         link -> {
-          if (targets.contains(canonical(link.target())) && isOfTable(link, sheet, old)) {
+          if (targets.contains(canonical(link.target()))
+              && staging.mayBeOfRiver(link, sheet, old)) {
             links.add(link);
           }
         });
@@ -286,19 +304,13 @@ final class EntityPlanner {
         .ifPresent(link -> pass(link, Tag.GOES));
   }
 
-  /** The first release gave a river's link the type of its reach. */
-  private boolean isOfTable(Link link, Sheet sheet, Entity owner) {
-    return staging.linkTypes.contains(link.type())
-        || sheet.namesLinkTypes()
-        || link.type().equals(owner.type());
-  }
-
   private void pass(Link link, Tag fate) {
-    staging.byEnds.add(Fact.of(link, fate, staging.sheets.size() - 1, 0, -1));
+    staging.pass(link, fate, link);
   }
 
   private void write(Subject subject, Edit edit) {
-    plan.entityEdits.add(Fact.of(Fact.place(subject.id), edit));
+    Sorter step = edit.hasCreate() || edit.hasKeep() ? plan.newEntities : plan.entityChanges;
+    step.add(Fact.of(Fact.place(subject.id), edit));
   }
 
   private List<String> existing(Predicate<Subject> wanted) {
@@ -306,20 +318,5 @@ final class EntityPlanner {
         .filter(each -> stored.containsKey(each.id) && wanted.test(each))
         .map(each -> each.id)
         .toList();
-  }
-
-  private static Set<String> ids(@Nullable Object prop) {
-    return (prop instanceof List<?> list ? list.stream() : Stream.ofNullable(prop))
-        .map(EntityPlanner::canonical)
-        .collect(Collectors.toSet());
-  }
-
-  /** One spelling for an id, and for a prop that names it as a number of either type. */
-  private static String canonical(Object id) {
-    String text = id.toString();
-    BigDecimal number = Numerals.value(text);
-    return number == null
-        ? text
-        : requireNonNullElse(IdSpelling.whole(text), number.stripTrailingZeros().toString());
   }
 }

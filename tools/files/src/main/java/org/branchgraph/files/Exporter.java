@@ -73,6 +73,10 @@ public final class Exporter {
                     }
                   }
                 });
+        entities.finish();
+        links.finish();
+        // A crash must not leave an earlier export's links beside these entities.
+        Files.deleteIfExists(dir.resolve("links.jsonl"));
         return new Result(entities.publish(), links.publish(), stamp);
       }
     }

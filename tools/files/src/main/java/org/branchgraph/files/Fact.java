@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.IdHash;
 import org.branchgraph.api.Request;
@@ -43,6 +44,8 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
     STAYS,
     /** It stays, but the files may be meant to correct it. */
     DOUBTFUL,
+    /** It may be the earlier link of a river's row, which has no way to tell. */
+    SUSPECT,
     /** It stays, and so its target cannot be deleted. */
     BLOCKS,
     /** It goes if the files are a whole table of links, and not just the rows that changed. */
@@ -61,6 +64,12 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
     return new Fact(place(id), id, tag, file, line, number, EMPTY);
   }
 
+  /** The same, with a link but without its props. */
+  Fact naming(Link link) {
+    return new Fact(
+        place, name, tag, file, line, number, body(Edits.encode(Edits.with(link, "", Map.of()))));
+  }
+
   static Fact of(Entity entity, int file, long line) {
     return new Fact(
         place(entity.id()), entity.id(), Tag.ROW, file, line, -1, body(Edits.encode(entity)));
@@ -70,7 +79,12 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
    * Links with the same source and type sort together, and among them those with the same target.
    */
   static Fact of(Link link, Tag tag, int file, long line, long number) {
-    String name = sourceAndType(link) + link.target();
+    return of(link, link, tag, file, line, number);
+  }
+
+  /** The same, sorted as if it were another link of the same source. */
+  static Fact of(Link link, Link beside, Tag tag, int file, long line, long number) {
+    String name = sourceAndType(beside) + beside.target();
     return new Fact(place(link.source()), name, tag, file, line, number, body(Edits.encode(link)));
   }
 

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * A file to import, in whichever format it has.
@@ -36,7 +36,7 @@ record InputFile(
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
   private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
   private static final String PARQUET = "PAR1";
-  private static final int BYTE_ORDER_MARK = 0xFEFF;
+  static final int BYTE_ORDER_MARK = 0xFEFF;
 
   /**
    * The files that the options name, those of entities first. One that they name as both comes
@@ -109,10 +109,19 @@ record InputFile(
     return new BadFileException(path, line, cause);
   }
 
+  boolean isCompressed() throws IOException {
+    return startsWith(path, "\37\213");
+  }
+
   private InputStream bytes() throws IOException {
-    boolean compressed = startsWith(path, "\37\213");
+    boolean compressed = isCompressed();
     var raw = new BufferedInputStream(Files.newInputStream(path), 1 << 16);
-    return compressed ? new GZIPInputStream(raw, 1 << 16) : raw;
+    return compressed
+        ? GzipCompressorInputStream.builder()
+            .setInputStream(raw)
+            .setDecompressConcatenated(true)
+            .get()
+        : raw;
   }
 
   private String beginning(int length) throws IOException {

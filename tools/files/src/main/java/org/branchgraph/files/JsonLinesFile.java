@@ -44,8 +44,8 @@ final class JsonLinesFile implements Table {
         // The rows may also stand in one array.
         boolean outer =
             token == JsonToken.START_ARRAY && json.getParsingContext().getNestingDepth() == 1;
-        if (token == JsonToken.START_OBJECT && JsonValues.read(json) instanceof Map<?, ?> object) {
-          rows.accept(row(line, object));
+        if (token == JsonToken.START_OBJECT) {
+          rows.accept(row(line, JsonValues.readObject(json, "props")));
         } else if (!outer && token != JsonToken.END_ARRAY) {
           throw new BadValue("%s is no object; write one {...} to a line", quote(json.getText()));
         }

@@ -1,12 +1,16 @@
 package org.branchgraph.files;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,15 +22,36 @@ final class JsonLinesWriter implements AutoCloseable {
 
   private final Path file;
   private final Path partial;
-  private final FileOutputStream out;
+  private final FileChannel out;
   private final JsonGenerator json;
   private long count;
+  private boolean published;
 
   JsonLinesWriter(Path file) throws IOException {
     this.file = file;
     this.partial = file.resolveSibling(file.getFileName() + ".partial");
-    this.out = new FileOutputStream(partial.toFile());
-    this.json = JsonValues.JSON.createGenerator(out);
+    this.out = FileChannel.open(partial, CREATE, WRITE);
+    if (!isLocked()) {
+      out.close();
+      throw new BadFileException(
+          file, "another export is writing it; wait, or choose another folder");
+    }
+    this.json = JsonValues.JSON.createGenerator(Channels.newOutputStream(out.truncate(0)));
+  }
+
+  /** If the name is gone, the other export has just published the file that was opened here. */
+  private boolean isLocked() throws IOException {
+    try {
+      return out.tryLock() != null && Files.exists(partial);
+    } catch (OverlappingFileLockException inThisProcess) {
+      return false;
+    }
+  }
+
+  /** Makes it durable. */
+  synchronized void finish() throws IOException {
+    json.flush();
+    out.force(true);
   }
 
   void write(Entity entity) {
@@ -45,15 +70,17 @@ final class JsonLinesWriter implements AutoCloseable {
 
   /** Puts the file in place, and returns its number of lines. */
   synchronized long publish() throws IOException {
-    json.flush();
-    out.getFD().sync();
+    finish();
     Files.move(partial, file, ATOMIC_MOVE);
+    published = true;
     return count;
   }
 
   @Override
   public void close() throws IOException {
-    Files.deleteIfExists(partial);
+    if (!published) {
+      Files.deleteIfExists(partial);
+    }
     json.close();
   }
 

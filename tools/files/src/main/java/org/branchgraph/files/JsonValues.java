@@ -127,15 +127,23 @@ public final class JsonValues {
         yield list;
       }
       case START_OBJECT -> {
-        Map<String, @Nullable Object> object = new LinkedHashMap<>();
-        for (String name; (name = json.nextFieldName()) != null; ) {
-          json.nextToken();
-          object.put(name, read(json));
-        }
+        Map<String, @Nullable Object> object = readObject(json, "");
         yield object.size() == 1 ? untagged(object) : object;
       }
       default -> null;
     };
+  }
+
+  /** The object in the field of that name holds names of users, which are never marks. */
+  static Map<String, @Nullable Object> readObject(JsonParser json, String plainField)
+      throws IOException {
+    Map<String, @Nullable Object> object = new LinkedHashMap<>();
+    for (String name; (name = json.nextFieldName()) != null; ) {
+      boolean plain =
+          json.nextToken() == JsonToken.START_OBJECT && !name.isEmpty() && name.equals(plainField);
+      object.put(name, plain ? readObject(json, "") : read(json));
+    }
+    return object;
   }
 
   private static Object untagged(Map<String, @Nullable Object> object) {

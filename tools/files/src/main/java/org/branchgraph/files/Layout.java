@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param titles the header's cells, or the columns' numbers
  */
 record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List<String> titles) {
+  static final String OTHER_HEADER =
+      "this is the header of a table with other columns; pass the tables as separate files";
+
   private static final List<Character> DELIMITERS = List.of('\t', ',', ';', '|');
   private static final int LINES_SAMPLED = 200;
   private static final Pattern COMMENT = Pattern.compile("#([ #].*|\\s*)|sep=.|\\s*");
@@ -37,6 +41,11 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
 
   private static final Pattern RULE = Pattern.compile(":?[-=+]{2,}:?");
   private static final Pattern UNIT = Pattern.compile("-+|\\[.*]|\\(.*\\)");
+
+  /** Such as km, m3/s or mg/L. */
+  private static final Pattern BARE_UNIT =
+      Pattern.compile(
+          "([kcm]?m|ft|mi)[23²³]?|ha|cfs|%|°[CF]|[a-zµ]{1,3}[23²³]?/[a-zA-Z]{1,3}[23²³]?");
 
   /** Finds the delimiter and the header, and refuses if the file leaves either in doubt. */
   static Layout find(InputFile file) throws IOException {
@@ -101,7 +110,34 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
         && titles.size() > 1
         && file.options().header
         && !rows().isEmpty()
-        && rows().getFirst().cells().stream().allMatch(RDB_FORMAT.asMatchPredicate());
+        && rows().getFirst().cells().stream().allMatch(RDB_FORMAT.asMatchPredicate())
+        && !hasLikeBelow(RDB_FORMAT.asMatchPredicate());
+  }
+
+  /** Files that were joined end to end repeat their header. */
+  boolean repeatsHeader(List<String> cells) {
+    return cells.size() == titles.size()
+        && IntStream.range(0, cells.size())
+            .allMatch(i -> cells.get(i).equalsIgnoreCase(titles.get(i)))
+        && (cells.size() > 1 || cells.equals(titles));
+  }
+
+  boolean reordersHeader(List<String> cells) {
+    return cells.size() == titles.size()
+        && titles.contains(cells.getFirst())
+        && Set.copyOf(cells).equals(Set.copyOf(titles));
+  }
+
+  /** Whether a cell of this kind in the first row has another below it, and so is data. */
+  private boolean hasLikeBelow(Predicate<String> kind) {
+    List<String> first = rows().getFirst().cells();
+    return rows().stream()
+        .map(Line::cells)
+        .filter(cells -> !cells.equals(first))
+        .anyMatch(
+            cells ->
+                IntStream.range(0, Math.min(first.size(), cells.size()))
+                    .anyMatch(i -> kind.test(first.get(i)) && kind.test(cells.get(i))));
   }
 
   /** The first lines of data. */
@@ -193,7 +229,7 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
       checkHeader();
     }
     List<Line> rows = rows();
-    if (rows.size() > 1 && formatRow() == null && isUnits(rows.get(0)) && !isUnits(rows.get(1))) {
+    if (rows.size() > 1 && formatRow() == null && beginsWithUnits()) {
       throw file.error(
           rows.getFirst().number(),
           "this looks like a row of units; remove it, or move it down if it is data");
@@ -204,6 +240,13 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
     for (Line above : lines.subList(0, start)) {
       int width = Cells.width(above.cells());
       boolean title = width == 1 && above.cells().getFirst().contains(" ");
+      if (!Header.isChosenByNumber(file)
+          && new Layout(file, dialect, lines, start, above.cells()).problem() == null) {
+        throw file.error(
+            line(),
+            "%s, or --skip-lines %s if the lines above are no table"
+                .formatted(OTHER_HEADER, line() - 1));
+      }
       if (width == Cells.width(titles) && !title) {
         throw file.error(
             above.number(),
@@ -247,6 +290,21 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
 
   private static String withoutDigits(String cell) {
     return cell.replaceAll("\\d+", "0");
+  }
+
+  private boolean beginsWithUnits() {
+    Line first = rows().getFirst();
+    List<String> cells = first.cells();
+    List<String> later = cells.stream().skip(1).filter(cell -> !cell.isEmpty()).toList();
+    if (later.isEmpty() || repeatsHeader(cells) || later.stream().anyMatch(Numerals::isNumeric)) {
+      return isUnits(first) && !isUnits(rows().get(1));
+    }
+    Predicate<String> unit = cell -> BARE_UNIT.matcher(cell).matches() && !Numerals.isGap(cell);
+    return (isUnits(first) && !isUnits(rows().get(1)))
+        || (!titles.getFirst().isEmpty() && cells.getFirst().equals(titles.getFirst()))
+        || (later.stream().allMatch(unit.or(UNIT.asMatchPredicate()))
+            && later.stream().anyMatch(cell -> cell.length() > 1 && unit.test(cell))
+            && !hasLikeBelow(unit));
   }
 
   private static boolean isUnits(Line row) {

@@ -41,6 +41,11 @@ final class LinkKeys {
     return COUNTED.matcher(key).matches();
   }
 
+  /** Whether it is counted, and not the first. */
+  static boolean isParallel(String key) {
+    return isCounted(key) && !key.equals(counted(0));
+  }
+
   /** Whether the key is a hash of the link's props, or of those that are a table's columns. */
   static boolean isHashed(Link link, Predicate<String> isColumn) {
     Matcher key = HASHED.matcher(link.key());

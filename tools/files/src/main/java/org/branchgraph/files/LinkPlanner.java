@@ -53,6 +53,7 @@ final class LinkPlanner {
   private final Map<String, Fact> added = new LinkedHashMap<>();
   private final Map<String, Link> doubtful = new LinkedHashMap<>();
   private boolean removedAny;
+  private boolean suspects;
   private @Nullable Fact corrected;
   private @Nullable Link unlisted;
 
@@ -75,7 +76,8 @@ final class LinkPlanner {
       unclaimed.clear();
       keys.clear();
       parallels = 0;
-      if (!facts.hasNext() || !facts.peek().name().startsWith(Fact.sourceAndType(link))) {
+      String sourceAndType = ends.substring(0, ends.length() - link.target().length());
+      if (!facts.hasNext() || !facts.peek().name().startsWith(sourceAndType)) {
         findRivals();
       }
     }
@@ -207,8 +209,10 @@ final class LinkPlanner {
         && !props.entrySet().containsAll(before.entrySet())) {
       plan.refusals.offer(row.fact, mayCorrect(old.link));
     }
-    boolean changes = old.trimmed || !props.equals(before);
+    boolean retyped = !row.link.type().equals(old.link.type());
+    boolean changes = old.trimmed || retyped || !props.equals(before);
     if (changes) {
+      plan.checkSize(row.fact, before, props);
       corrected = row.fact;
     } else {
       plan.restates = true;
@@ -217,8 +221,8 @@ final class LinkPlanner {
     if (keyless && changes && !LinkKeys.isCounted(key) && staging.hasMadeKey(old.link)) {
       key = freeKey(); // A hash of other props would no longer show that it was imported.
     }
-    Edit link = Edits.link(Edits.with(old.link, key, props));
-    if (!key.equals(old.link.key())) {
+    Edit link = Edits.link(Edits.with(row.link, key, props));
+    if (retyped || !key.equals(old.link.key())) {
       plan.linkChanges.add(Fact.of(Fact.place(old.link), Edits.unlink(old.link), link));
     } else if (changes) {
       plan.linkChanges.add(Fact.of(Fact.place(old.link), link));
@@ -227,6 +231,7 @@ final class LinkPlanner {
 
   private void planNew(Listed row) {
     Link link = row.link;
+    plan.checkSize(row.fact, Map.of(), link.props());
     if (row.fact.tag() == Tag.KEYLESS) {
       link = Edits.with(link, freeKey(), link.props());
     }
@@ -252,8 +257,9 @@ final class LinkPlanner {
           throw staging.error(
               "%s is no longer in the files, but %s still links to it; remove that link first"
                   .formatted(quote(link.target()), quote(link.source())));
-      case DOUBTFUL -> {
+      case DOUBTFUL, SUSPECT -> {
         boolean made = staging.hasMadeKey(link);
+        suspects |= made && old.fact.tag() == Tag.SUSPECT;
         if (made) {
           plan.unlisted.offer(old.fact, "that " + ends(link));
         }
@@ -272,7 +278,8 @@ final class LinkPlanner {
           if (!key.isEmpty() && added.containsKey(key)) {
             plan.refusals.offer(requireNonNull(added.get(key)), mayCorrect(old));
           } else if (key.isEmpty() && !removedAny) {
-            added.values().forEach(row -> plan.rivals.offer(row, mayCorrect(old)));
+            Earliest doubts = suspects ? plan.refusals : plan.rivals;
+            added.values().forEach(row -> doubts.offer(row, mayCorrect(old)));
           }
         });
     if (corrected != null && unlisted != null && added.isEmpty()) {
@@ -287,6 +294,7 @@ final class LinkPlanner {
     added.clear();
     doubtful.clear();
     removedAny = false;
+    suspects = false;
   }
 
   private String freeKey() {

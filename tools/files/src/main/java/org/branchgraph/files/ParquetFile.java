@@ -7,7 +7,10 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.ParquetFileReader.RowReaderBuilder;
+import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
@@ -19,6 +22,7 @@ import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.temporal.Temporal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +49,7 @@ final class ParquetFile implements Table {
   }
 
   private final InputFile file;
+  private List<Column> columns = List.of();
   private ArrowDurations durations = new ArrowDurations(Map.of());
 
   /** An index of evenly spaced integers, which pandas keeps in no column. It may hold the ids. */
@@ -57,24 +62,65 @@ final class ParquetFile implements Table {
   @Override
   public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
     try (var parquet =
-            guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(file.path())));
-        RowReader reader = guarded(parquet::rowReader)) {
-      GroupNode root = parquet.getFileSchema().getRootNode();
+        guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(file.path())))) {
       Header header = guarded(() -> header(parquet));
       header.notes().forEach(notes);
-      for (long line = 1; guarded(reader::hasNext); line++) {
-        List<@Nullable Object> values =
-            guarded(
-                () -> {
-                  reader.next();
-                  return new Trees.Fields(struct(root, reader), file).values;
-                });
-        if (!range.isEmpty()) {
-          values.add(bound("start") + (line - 1) * bound("step"));
+      columns = header.columns();
+      long count = 0;
+      for (RowReaderBuilder stretch : stretches(parquet)) {
+        try (RowReader reader = guarded(stretch::build)) {
+          while (guarded(reader::hasNext)) {
+            count++;
+            rows.accept(header.row(count, next(reader, parquet, count)));
+          }
         }
-        rows.accept(header.row(line, values));
+      }
+      long expected = groups(parquet).stream().mapToLong(RowGroup::numRows).sum();
+      if (count != expected) {
+        throw file.error(count, "only so many of its %s rows could be read".formatted(expected));
       }
     }
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  /** The library fails on an empty row group that has a list. It picks groups by their middles. */
+  private static List<RowReaderBuilder> stretches(ParquetFileReader parquet) {
+    if (groups(parquet).stream().allMatch(group -> group.numRows() > 0)) {
+      return List.of(parquet.buildRowReader());
+    }
+    List<RowReaderBuilder> stretches = new ArrayList<>();
+    for (RowGroup group : groups(parquet)) {
+      if (group.numRows() > 0) {
+        long bytes =
+            group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
+        long middle = group.columns().getFirst().chunkStartOffset() + bytes / 2;
+        stretches.add(
+            parquet.buildRowReader().filter(RowGroupPredicate.byteRange(middle, middle + 1)));
+      }
+    }
+    return stretches;
+  }
+
+  private static List<RowGroup> groups(ParquetFileReader parquet) {
+    return parquet.getFileMetaData().rowGroups();
+  }
+
+  private List<@Nullable Object> next(RowReader reader, ParquetFileReader parquet, long line) {
+    GroupNode root = parquet.getFileSchema().getRootNode();
+    List<@Nullable Object> values =
+        guarded(
+            () -> {
+              reader.next();
+              return new Trees.Fields(struct(root, reader), file).values;
+            });
+    if (!range.isEmpty()) {
+      values.add(bound("start") + (line - 1) * bound("step"));
+    }
+    return values;
   }
 
   /** The library has no exception of its own for a damaged file. */

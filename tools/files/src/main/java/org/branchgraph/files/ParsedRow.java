@@ -99,7 +99,7 @@ final class ParsedRow {
     switch (column.link) {
       case SOURCE -> readEnds(cell, value, sources);
       case TARGET -> readEnds(cell, value, targets);
-      case KEY -> key = identity(cell, value);
+      case KEY -> readKey(cell, value);
       case TYPE -> linkType = nulls.isProp(value) ? linkType : name(value);
       case LABEL -> linkType = Names.labels(requireNonNullElse(linkType, ""), name(value));
       default -> {}
@@ -114,6 +114,12 @@ final class ParsedRow {
     if (column.keepsId) {
       setProp(column, requireNonNullElse(column.type, CellType.TEXT).parse(text, null));
     }
+  }
+
+  /** In JSON the empty key is one, as an export may have it. In CSV it comes of a cell like NA. */
+  private void readKey(Cell cell, Object value) {
+    String text = identity(cell, value);
+    key = text.isEmpty() && cell.spelling() != null ? null : text;
   }
 
   /** A list stands for a link to each of its items. */

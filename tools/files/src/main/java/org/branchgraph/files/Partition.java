@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 final class Partition {
   private static final Pattern FOLDER = Pattern.compile("(?<name>[^=]+)=(?<value>.*)");
   private static final Pattern PART = Pattern.compile("part[-.]\\d.*|data_\\d+\\..*");
+  private static final Pattern UNDERSCORED_TABLE =
+      Pattern.compile("([^._/][^/]*/)*_[^=/]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
   private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "");
 
   private Partition() {}
@@ -47,10 +50,10 @@ final class Partition {
 
   /** A folder's files in order, without the markers and checksums that lie beside the parts. */
   static List<Path> parts(Path folder) throws IOException {
-    try (Stream<Path> all = Files.walk(folder)) {
+    try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
       List<Path> parts =
           all.filter(path -> !Files.isDirectory(path))
-              .filter(path -> !folder.relativize(path).toString().matches("(.*/)?[._][^=/]*(/.*)?"))
+              .filter(path -> !isHidden(folder, path))
               .sorted()
               .toList();
       if (parts.isEmpty()) {
@@ -58,6 +61,16 @@ final class Partition {
       }
       return parts;
     }
+  }
+
+  private static boolean isHidden(Path folder, Path file) {
+    String name = folder.relativize(file).toString();
+    if (UNDERSCORED_TABLE.matcher(name).matches()) {
+      throw new BadFileException(
+          file,
+          "a name with _ in front marks what is no part of the data; rename it, or move it away");
+    }
+    return name.matches("(.*/)?[._][^=/]*(/.*)?");
   }
 
   private static String unescape(String text) {

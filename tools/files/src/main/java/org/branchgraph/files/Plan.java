@@ -3,7 +3,10 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import org.branchgraph.api.Prop;
+import org.branchgraph.client.Values;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
 
@@ -12,17 +15,18 @@ import org.branchgraph.files.ImportOptions.Existing;
  * alone, so a plan that is made after an interrupted one was partly written holds just the rest.
  */
 final class Plan {
+  private static final int PROPS_MAX = 50_000;
+  private static final int PROPS_BYTES_MAX = 16 << 20;
+
   final Staging staging;
   final Outline outline;
 
-  /**
-   * Changes to the links that exist. They go first, as an entity's old props tell which are its
-   * own.
-   */
-  final Sorter linkChanges;
+  /** Those to create, and those only to keep. */
+  final Sorter newEntities;
 
-  final Sorter entityEdits;
   final Sorter newLinks;
+  final Sorter linkChanges;
+  final Sorter entityChanges;
 
   /** The entities of the outline, with their numbers. */
   final Sorter ids;
@@ -60,7 +64,8 @@ final class Plan {
   Plan(Staging staging, Graph graph, Scratch scratch, Progress progress, boolean resumed) {
     this.staging = staging;
     this.linkChanges = new Sorter(scratch);
-    this.entityEdits = new Sorter(scratch);
+    this.newEntities = new Sorter(scratch);
+    this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
     this.ids = new Sorter(scratch);
     this.outline = new Outline(scratch, staging.byId.size(), staging.linkNumbers);
@@ -98,9 +103,28 @@ final class Plan {
                     .formatted(link, Progress.number(unlisted.count()))));
   }
 
-  /** In the order in which they are to be written. */
+  /**
+   * In the order in which they are to be written. No link goes before its successor is there, and
+   * an entity's old props, which tell which links are its own, stay until those are gone.
+   */
   List<Sorter> steps() {
-    return List.of(linkChanges, entityEdits, newLinks);
+    return List.of(newEntities, newLinks, linkChanges, entityChanges);
+  }
+
+  /** Refuses now what a node would refuse midway. What is past a limit already may not grow. */
+  void checkSize(Fact row, Map<String, Object> before, Map<String, Object> after) {
+    long bytes = bytes(after);
+    if (after.size() > Math.max(PROPS_MAX, before.size())
+        || (bytes > PROPS_BYTES_MAX && bytes > bytes(before))) {
+      refusals.offer(
+          row,
+          "this row makes %s props of %s bytes, and the limits are 50,000 and 16 MiB; split them over entities"
+              .formatted(Progress.number(after.size()), Progress.number(bytes)));
+    }
+  }
+
+  private static long bytes(Map<String, Object> props) {
+    return Values.encode(props).stream().mapToLong(Prop::getSerializedSize).sum();
   }
 
   private void refuse(Fact at, String cause) {

@@ -68,7 +68,7 @@ final class Sheet {
   boolean spansRows;
 
   boolean hasQuotes;
-  boolean hasKeys;
+  private boolean hasKeys;
   long firstLine;
 
   Sheet(InputFile file, Progress progress) throws IOException {
@@ -83,6 +83,12 @@ final class Sheet {
           progress.add(1);
         },
         note -> progress.note(file.path() + ": " + note));
+    if (firstLine == 0) {
+      for (Column column : table.columns()) {
+        hasKeys |= column.link == Role.KEY;
+        noteRole(column);
+      }
+    }
   }
 
   Side sideOf(Column column) {
@@ -115,6 +121,24 @@ final class Sheet {
     return file.kind() == Kind.BOTH && !isOwnEnd(Role.SOURCE) && !isOwnEnd(Role.TARGET);
   }
 
+  boolean givesKeys() {
+    return hasKeys || (!linkColumns.isEmpty() && joinsOthers());
+  }
+
+  /** Earlier releases copied a river table's columns onto its links. */
+  boolean mayHaveGivenLinks(String prop) {
+    return links.covers(prop) || (file.kind() == Kind.BOTH && entities.covers(prop));
+  }
+
+  /** Returns whether the column names a link's end, key or type. */
+  private boolean noteRole(Column column) {
+    boolean names = column.link != Role.NONE && column.link != Role.PROP;
+    if (names) {
+      linkColumns.putIfAbsent(column.link, column);
+    }
+    return names;
+  }
+
   private void survey(Cell cell, long line) {
     Column column = cell.column();
     String text = cell.spelling();
@@ -123,8 +147,7 @@ final class Sheet {
     if (column.isProp()) {
       surveyProp(cell, line);
     }
-    if (column.link != Role.NONE && column.link != Role.PROP) {
-      linkColumns.putIfAbsent(column.link, column);
+    if (noteRole(column)) {
       sample(links, column.link, cell);
     }
     if (column.entity != Role.NONE && column.entity != Role.PROP) {

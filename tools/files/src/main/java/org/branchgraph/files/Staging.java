@@ -5,7 +5,6 @@ import static org.branchgraph.files.Graph.ROOT;
 
 import com.google.common.base.Throwables;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -17,11 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.zip.ZipException;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.ImportOptions.Existing;
 
 /** All the rows of an import, read, checked and sorted on disk, with nothing written yet. */
 final class Staging {
@@ -45,7 +44,9 @@ final class Staging {
   /** The links have numbers below this, in the order of their rows. */
   long linkNumbers;
 
-  private final boolean hasKeys;
+  /** The types of the links of the files that have no keys. */
+  private final Set<String> keylessTypes = ConcurrentHashMap.newKeySet();
+
   private final Graph graph;
   private final Progress progress;
 
@@ -66,7 +67,7 @@ final class Staging {
         sheets.add(new Sheet(file, progress));
       } catch (IOException | UncheckedIOException e) {
         Throwable cause = Throwables.getRootCause(e);
-        if (cause instanceof EOFException || cause instanceof ZipException) {
+        if (cause instanceof IOException && file.isCompressed()) {
           throw new BadFileException(
               file.path(), "it is cut short or damaged (" + cause.getMessage() + ")");
         }
@@ -78,7 +79,7 @@ final class Staging {
           "no file has the column %s that an option names"
               .formatted(quote(unseenColumns.iterator().next())));
     }
-    hasKeys = sheets.stream().anyMatch(sheet -> sheet.hasKeys || sheet.joinsOthers());
+    noteDefaultLinkType();
     Typing.settle(sheets, graph, progress);
     try {
       for (int file = 0; file < sheets.size(); file++) {
@@ -105,20 +106,55 @@ final class Staging {
 
   /** Whether a link on the branch may have come from files like these. */
   boolean isImported(Link link) {
-    return !LinkKeys.attaches(link) && (hasKeys || hasMadeKey(link));
+    boolean keyed = linkTypes.contains(link.type()) && !keylessTypes.contains(link.type());
+    return !LinkKeys.attaches(link) && (keyed || hasMadeKey(link));
+  }
+
+  /** By its type. The first release gave a river's link the type of its reach. */
+  boolean mayBeOfRiver(Link link, Sheet sheet, Entity reach) {
+    return linkTypes.contains(link.type())
+        || sheet.namesLinkTypes()
+        || link.type().equals(reach.type());
+  }
+
+  /**
+   * Says what becomes of a stored link, unless a row with the ends and type of another takes it.
+   */
+  void pass(Link link, Tag fate, Link beside) {
+    byEnds.add(Fact.of(link, beside, fate, sheets.size() - 1, 0, -1));
   }
 
   boolean hasMadeKey(Link link) {
     return LinkKeys.isCounted(link.key())
         || LinkKeys.isHashed(
-            link, prop -> sheets.stream().anyMatch(sheet -> sheet.links.covers(prop)));
+            link, prop -> sheets.stream().anyMatch(sheet -> sheet.mayHaveGivenLinks(prop)));
+  }
+
+  /** Even a table with no links speaks of them. An empty part leaves that to the other parts. */
+  private void noteDefaultLinkType() {
+    List<Sheet> all = sheets.stream().filter(sheet -> sheet.file.kind().hasLinks()).toList();
+    List<Sheet> headed = all.stream().filter(sheet -> !sheet.linkColumns.isEmpty()).toList();
+    if (headed.isEmpty() && !all.isEmpty() && options.existing == Existing.REPLACE_ALL) {
+      throw new BadFileException(
+          all.getFirst().file.path(),
+          "it is empty, so --replace-all would remove every imported link; give it a header if that is meant");
+    }
+    for (Sheet sheet : headed.isEmpty() ? all : headed) {
+      if (!sheet.namesLinkTypes()) {
+        noteLinkType(sheet, options.defaultLinkType());
+      }
+    }
+  }
+
+  private void noteLinkType(Sheet sheet, String type) {
+    linkTypes.add(type);
+    if (!sheet.givesKeys()) {
+      keylessTypes.add(type);
+    }
   }
 
   private void read(int file) throws IOException {
     Sheet sheet = sheets.get(file);
-    if (sheet.file.kind().hasLinks() && !sheet.namesLinkTypes()) {
-      linkTypes.add(options.defaultLinkType()); // Even a table with no links speaks of them.
-    }
     progress.begin("rows read from " + sheet.file.path(), 0);
     sheet.table.read(
         row -> {
@@ -187,7 +223,8 @@ final class Staging {
       row.targets.forEach(id -> byId.add(Fact.about(id, Tag.TARGET, file, line, -1)));
       return;
     }
-    boolean joins = row.key == null && sheets.get(file).joinsOthers();
+    Sheet sheet = sheets.get(file);
+    boolean joins = row.key == null && sheet.joinsOthers();
     Tag tag = joins ? Tag.KEYED_BY_ID : row.key == null ? Tag.KEYLESS : Tag.KEYED;
     row.key = joins ? row.id : row.key;
     long number = firstNumber;
@@ -196,9 +233,11 @@ final class Staging {
         Link link = row.link(source, target);
         Fact fact = Fact.of(link, tag, file, line, number);
         byEnds.add(fact);
-        byId.add(Fact.about(source, Tag.SOURCE, file, line, number));
-        byId.add(Fact.about(target, Tag.TARGET, file, line, number++));
-        linkTypes.add(link.type());
+        Fact from = Fact.about(source, Tag.SOURCE, file, line, number);
+        Fact to = Fact.about(target, Tag.TARGET, file, line, number++);
+        byId.add(sheet.isOwnEnd(Role.SOURCE) ? from.naming(link) : from);
+        byId.add(sheet.isOwnEnd(Role.TARGET) ? to.naming(link) : to);
+        noteLinkType(sheet, link.type());
         fingerprint.add(HashCommon.murmurHash3((long) fact.name().hashCode()));
       }
     }

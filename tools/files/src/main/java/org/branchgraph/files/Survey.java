@@ -42,7 +42,8 @@ final class Survey {
     @Nullable Object read(Cell cell) {
       String text = cell.spelling();
       if (text == null) {
-        return held.fit(requireNonNull(cell.value()));
+        Object typed = requireNonNull(cell.value());
+        return held.isNumber() ? held.fit(typed) : typed;
       }
       boolean dropsGap = gaps == Gaps.ALL || (gaps == Gaps.UNQUOTED && cell.form() == Form.BARE);
       return dropsGap && (text.isBlank() || Numerals.isGap(text.strip()))

@@ -1,12 +1,18 @@
 package org.branchgraph.files;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** An input file in one of the formats. It gives its cells as they are, as often as it is asked. */
 interface Table {
   /** Hands over the rows, and notes on how the file was understood. */
   void read(Consumer<Row> rows, Consumer<String> notes) throws IOException;
+
+  /** Those of its header, if it has one, once it has been read. */
+  default List<Column> columns() {
+    return List.of();
+  }
 
   /** Semicolons are a sign of decimal commas. */
   default boolean hasSemicolons() {

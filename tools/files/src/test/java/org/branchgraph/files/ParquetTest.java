@@ -22,6 +22,12 @@ class ParquetTest {
   }
 
   @Test
+  void emptyRowGroupsArePassedOver() throws IOException {
+    assertThat(read("empty-group").shown()).isEqualTo("a{levels=[1]} b{levels=[2, 3]}");
+    assertThat(read("no-rows").entities()).isEmpty();
+  }
+
+  @Test
   void bytesThatAreNoTextAreRefused() {
     assertThatThrownBy(() -> read("bad-id")).hasMessageContainingAll("line 2", "'id'", "UTF-8");
     assertThatThrownBy(() -> read("bad-list"))

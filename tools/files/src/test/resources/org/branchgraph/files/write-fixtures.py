@@ -50,3 +50,9 @@ pq.write_table(
     ),
     "durations.parquet",
 )
+
+gaps = pa.table({"id": ["a", "b"], "levels": [[1], [2, 3]]})
+with pq.ParquetWriter("empty-group.parquet", gaps.schema) as writer:
+    for first, count in ((0, 0), (0, 1), (1, 0), (1, 1), (2, 0)):
+        writer.write_table(gaps.slice(first, count))
+pq.write_table(gaps.slice(0, 0), "no-rows.parquet")

@@ -1,0 +1,13 @@
+# CSV files that were joined end to end gave ghost ids, or lost a table
+
+**Found by** a model, testing independently.
+
+**How it showed.** The second file's byte-order mark became part of an id. A second header in another order became an entity. If the second table was wider and longer, the first passed for a title.
+
+**Cause.** Only the file's first mark was dropped, and only an exactly equal header was known again.
+
+**Fix.** A mark is dropped at the start of any line. A header in another case is skipped, and one with other columns or in another order is refused, above or below.
+
+**Cost.** None.
+
+**Test.** `EveryRowTest.commentsAndTheMarksOfJoinedFilesMakeNoDifference` and `joinedFilesWithOtherColumnsAreRefused`.

@@ -1,0 +1,193 @@
+package org.branchgraph.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.ImportOptions.Existing;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An import corrects its own links, and leaves those of other tables and of users. */
+class OtherLinksTest {
+  private final MemoryGraph graph = new MemoryGraph();
+  private final ImportOptions options = new ImportOptions();
+  @TempDir private Path dir;
+
+  @BeforeEach
+  void addReaches() {
+    Stream.of("a", "b", "c", "d").forEach(id -> graph.put(id, "", Map.of()));
+  }
+
+  @Test
+  void anUnchangedRiverLeavesOtherTablesLinksBetweenTheSameEnds() throws IOException {
+    options.linkTypeColumn = "kind";
+    String table = "id,to,kind\na,b,flows\nb,c,canal\n";
+    river(table);
+    link("a", "gauged_by", "b", "0");
+    link("a", "canal", "b", "0");
+    link("a", "flows", "b", "0-1");
+
+    assertThat(river(table)).isZero();
+  }
+
+  @Test
+  void aRowThatMovesTakesOnlyItsOwnLinkAlong() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind\na,b,flows\n");
+    link("a", "gauged_by", "b", "0");
+    link("a", "flows", "b", "0-1");
+    river("id,to,kind\na,c,flows\n");
+
+    assertThat(links()).containsExactly("a flows b 0-1", "a flows c 0", "a gauged_by b 0");
+  }
+
+  @Test
+  void aRowOfAnotherTypeChangesItsLinkInOneCommitOrIsRefusedIfThatCouldBeAnother()
+      throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind\na,b,flows\n");
+    assertThat(river("id,to,kind\na,b,canal\n")).isOne();
+    assertThat(links()).containsExactly("a canal b 0");
+
+    link("a", "gauged_by", "b", "0");
+    assertThatThrownBy(() -> river("id,to,kind\na,b,pipe\n"))
+        .hasMessageContainingAll("line 2", "several types");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ASK", "REPLACE"})
+  void aLinkKeepsAPropThatIsNamedAsAColumnOfItsReach(Existing existing) throws IOException {
+    options.existing = existing;
+    river("id,to,km\na,b,3\n");
+    graph.link(new Link("a", "link", "b", "0", Map.of("km", 3L)));
+
+    assertThat(river("id,to,km\na,b,3\n")).isZero();
+  }
+
+  @Test
+  void aRowWhoseEarlierLinkCannotBeToldIsRefused() throws IOException {
+    river("id,to\na,b\n");
+    graph.put("a", "", Map.of("to", "c"));
+    assertThatThrownBy(() -> river("id,to\na,c\n")).hasMessageContaining("--replace");
+
+    options.ignoredColumns = List.of("to");
+    assertThatThrownBy(() -> river("id,to\na,d\n")).hasMessageContaining("--replace");
+  }
+
+  @Test
+  void aHeaderInAnotherCaseStillMovesTheLink() throws IOException {
+    river("id,to\na,b\n");
+    river("id,To\na,c\n");
+    river("id,To\na,d\n");
+
+    assertThat(links()).containsExactly("a link d 0");
+  }
+
+  @Test
+  void theKeysOfOneFileMakeNoLinkOfAnotherTypeImported() throws IOException {
+    link("a", "flows", "c", "by hand");
+    options.existing = Existing.REPLACE;
+    options.links =
+        files("source,type,target\na,flows,b\n", "source,type,target,key\nc,feeds,d,k\n");
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).contains("a flows c by hand");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "id,to\n"})
+  void anEmptyPartOfARiverMakesNoLinkImported(String empty) throws IOException {
+    river("id,to\na,b\n");
+    link("a", "link", "b", "by hand");
+    link("a", "link", "c", "by hand");
+    options.existing = Existing.REPLACE;
+
+    assertThat(river("id,to\na,b\n", empty)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "source,type,target\n"})
+  void anEmptyPartOfTypedLinksSaysNothingOfTheDefaultType(String empty) throws IOException {
+    link("a", "link", "c", "0");
+    options.existing = Existing.REPLACE;
+    options.links = files("source,type,target\na,flows,b\n", empty);
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).containsExactly("a flows b 0", "a link c 0");
+  }
+
+  @Test
+  void aFileWithoutEvenAHeaderDoesNotReplaceAllLinks() throws IOException {
+    link("a", "link", "c", "0");
+    options.existing = Existing.REPLACE_ALL;
+    options.links = files("");
+
+    assertThatThrownBy(() -> graph.load(options, Long.MAX_VALUE)).hasMessageContaining("empty");
+  }
+
+  @Test
+  void rowsWhoseKeyIsMissingStayApart() throws IOException {
+    options.links = files("source,target,key\na,b,1\na,b,NA\na,b,NA\n");
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).containsExactly("a link b 0", "a link b 0-1", "a link b 1");
+  }
+
+  @Test
+  void anInterruptedCorrectionLeavesNoReachWithoutALink() throws IOException {
+    river("id,to\na,b\nb,c\n");
+    options.entities = options.links = files("id,to\na,c\nb,d\n");
+    while (graph.load(options, 1) > 0) {
+      assertThat(graph.links.values()).extracting(Link::source).contains("a", "b");
+    }
+
+    assertThat(links()).containsExactly("a link c 0", "b link d 0");
+  }
+
+  @Test
+  @ExpectedToFail("Only the note tells the links that it wrote from a sign of a correction")
+  void anInterruptedImportThatAddsLinksIsFinishedWithoutItsNote() throws IOException {
+    link("a", "link", "c", "0");
+    link("b", "link", "c", "0");
+    options.links = files("source,target\na,d\nb,d\n");
+    graph.load(options, 1);
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).hasSize(4);
+  }
+
+  private long river(String... parts) throws IOException {
+    options.entities = options.links = files(parts);
+    options.sourceColumn = "id";
+    options.targetColumn = "to";
+    return graph.load(options, Long.MAX_VALUE);
+  }
+
+  private void link(String source, String type, String target, String key) {
+    graph.link(new Link(source, type, target, key, Map.of()));
+  }
+
+  private List<String> links() {
+    return graph.links.keySet().stream().map(name -> String.join(" ", name)).sorted().toList();
+  }
+
+  private List<Path> files(String... texts) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String text : texts) {
+      files.add(Files.writeString(Files.createTempFile(dir, "rows", ""), text));
+    }
+    return files;
+  }
+}
