@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import pickle
+import signal
 import threading
 
 import pytest
@@ -21,6 +22,19 @@ def test_the_tasks_of_a_worker_share_one_client(branch: Branch) -> None:
         clients = set(pool.map(add_one, [branch] * 20, chunksize=1))
     assert len(clients) == len(dict(clients))
     assert props(branch) == {"flow": 21}
+
+
+def commit_in_two_threads(branch: Branch) -> bool:
+    helper = threading.Thread(target=lambda: branch.transaction().commit_async().result())
+    helper.start()
+    helper.join()
+    branch.transaction().commit_async().result()
+    return callable(signal.getsignal(signal.SIGTERM))
+
+
+def test_a_worker_defers_its_termination_whichever_thread_committed_first(branch: Branch) -> None:
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        assert pool.apply(commit_in_two_threads, [branch])
 
 
 def test_a_copy_has_the_senders_commits(branch: Branch) -> None:

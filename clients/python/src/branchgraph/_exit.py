@@ -40,9 +40,6 @@ def call_before_exit(last_work: Callable[[], None]) -> None:
         last.daemon = True
     except RuntimeError:
         last_work()
-        return
-    if in_main and multiprocessing.parent_process() is not None and os.name == "posix":
-        _defer_termination(last_work)
 
 
 def _after_all_threads(last_work: Callable[[], None]) -> None:
@@ -57,9 +54,13 @@ def _after_all_threads(last_work: Callable[[], None]) -> None:
     last_work()
 
 
-def _defer_termination(last_work: Callable[[], None]) -> None:
-    """Leaving `with Pool()` ends its workers by SIGTERM. A program's own handler is left alone."""
-    if signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL:
+def call_before_termination(last_work: Callable[[], None]) -> None:
+    """Leaving `with Pool()` ends its workers by SIGTERM. Call it once, in the main thread.
+
+    A program's own handler is left alone.
+    """
+    is_worker = multiprocessing.parent_process() is not None and os.name == "posix"
+    if not is_worker or signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL:
         return
     signals, wake_up = os.pipe()
     os.set_blocking(wake_up, False)

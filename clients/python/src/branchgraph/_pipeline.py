@@ -11,7 +11,7 @@ from queue import SimpleQueue
 from time import monotonic
 from typing import NamedTuple
 
-from branchgraph._exit import call_before_exit
+from branchgraph._exit import call_before_exit, call_before_termination
 from branchgraph._pace import caller
 
 _UNDER_WAY_MAX = 1024
@@ -107,6 +107,13 @@ class _Process:
         self._lock = threading.RLock()
         self._pipelines: weakref.WeakSet[Pipeline] = weakref.WeakSet()
         self._watched = False
+        self._main_has_called = False
+
+    def note_caller(self) -> None:
+        if not self._main_has_called and threading.current_thread() is threading.main_thread():
+            self._main_has_called = True
+            if not self.ending:
+                call_before_termination(self._end)
 
     def note_pipeline(self, pipeline: "Pipeline") -> None:
         with self._lock:
@@ -157,6 +164,7 @@ class Pipeline:
         outcome.set_running_or_notify_cancel()
         if self._collector is None:
             _process.note_pipeline(self)
+        _process.note_caller()
         if self._in_callback():  # An answer has led to a new commit, as in a loop.
             caller.released()
         admitted, late_at = True, 0.0

@@ -12,6 +12,10 @@ final class AtOption {
       description = "A stamp, a tag, or an ISO 8601 time with a zone. Default: now.")
   private @Nullable String when;
 
+  boolean isGiven() {
+    return when != null;
+  }
+
   /** For calls that take 0 as now. */
   long givenOn(Branch branch) {
     return when == null ? 0 : branch.stampOf(when);

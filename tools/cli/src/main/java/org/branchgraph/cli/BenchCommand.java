@@ -114,20 +114,21 @@ final class BenchCommand implements Callable<Integer> {
 
   private void refuseContradictions(Workload workload) {
     if (config == null && (loaded || parts != 1)) {
-      throw new Failure("--loaded and --parts are for a running cluster; pass --config");
+      throw new UsageException("--loaded and --parts are for a running cluster; pass --config");
     }
     if (config != null && (nodes != null || serverCores != null || !jvmOptions.isEmpty())) {
-      throw new Failure(
+      throw new UsageException(
           "--nodes, --server-cores and --jvm-option are for a fresh cluster; leave out --config");
     }
     if (config != null && workload.killNodeAtSecond() != null) {
-      throw new Failure("kill_node_at_second needs a fresh cluster; leave out --config");
+      throw new UsageException("kill_node_at_second needs a fresh cluster; leave out --config");
     }
     if (workload.killNodeAtSecond() != null && nodes != null && nodes < 3) {
-      throw new Failure("kill_node_at_second needs at least 3 nodes");
+      throw new UsageException("kill_node_at_second needs at least 3 nodes");
     }
     if (part < 0 || part >= parts || (parts > 1 && run == null)) {
-      throw new Failure("give each process --run NAME, --parts N and a --part from 0 to N-1");
+      throw new UsageException(
+          "give each process --run NAME, --parts N and a --part from 0 to N-1");
     }
   }
 

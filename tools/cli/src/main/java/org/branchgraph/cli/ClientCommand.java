@@ -21,7 +21,11 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    checkOptions();
+    try {
+      checkOptions();
+    } catch (Failure e) {
+      throw new UsageException(String.valueOf(e.getMessage()));
+    }
     try (Database db = connect(client)) {
       run(db);
     }

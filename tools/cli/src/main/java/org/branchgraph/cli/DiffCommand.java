@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -162,7 +163,7 @@ final class DiffCommand extends BulkCommand {
       lines.add("... (raise --limit to see more)");
     }
     lines.add("Entities: %s. Links: %s.".formatted(entityCounts.text(), linkCounts.text()));
-    return String.join("\n", lines);
+    return String.join("\n", Lists.transform(lines, Printable::line));
   }
 
   private static String sign(boolean before, boolean after) {

@@ -1,7 +1,13 @@
 package org.branchgraph.cli;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Inspector;
 import picocli.CommandLine.Command;
@@ -23,13 +29,23 @@ final class DigestCommand extends BulkCommand {
   @Override
   void run(Database db) {
     Inspector inspector = db.inspector();
-    long stamp = at.givenOn(db.branch(inspector.snapshots(branches, 0).getFirst().getName()));
-    Map<String, Inspector.Digest> digests = inspector.digests(branches, stamp);
+    Map<String, Inspector.Digest> digests = new LinkedHashMap<>();
+    byStamp(db).forEach((stamp, some) -> digests.putAll(inspector.digests(some, stamp)));
     TextTable table = new TextTable("BRANCH", "DIGEST", "ENTITIES", "LINKS", "STAMP");
     digests.forEach(
         (name, each) ->
             table.row(name, each.digest(), each.entities(), each.links(), each.stamp()));
     Inspector.Digest only = branches.size() == 1 ? digests.get(branches.getFirst()) : null;
     output.result(only != null ? only : Map.of("branches", digests), table.toString());
+  }
+
+  /** Each branch has its own tags. */
+  private Map<Long, List<String>> byStamp(Database db) {
+    if (!at.isGiven()) {
+      return Map.of(0L, branches);
+    }
+    return db.inspector().snapshots(branches, 0).stream()
+        .map(named -> db.branch(named.getName()))
+        .collect(groupingBy(at::givenOn, LinkedHashMap::new, mapping(Branch::ref, toList())));
   }
 }

@@ -50,7 +50,7 @@ final class EntityChanges {
     if (before.getKept() != after.getKept()) {
       parts.add(after.getKept() ? "kept" : "released");
     }
-    return String.join(", ", parts);
+    return Printable.line(String.join(", ", parts));
   }
 
   private static State state(EntityState state) {

@@ -52,11 +52,11 @@ final class Errors implements IParameterExceptionHandler, IExecutionExceptionHan
       command.getErr().print(Throwables.getStackTraceAsString(e));
     }
     report(command, cause.getClass().getSimpleName().replace("Exception", ""), describe(cause));
-    return ExitCode.SOFTWARE;
+    return cause instanceof UsageException ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 
   private void report(CommandLine command, String kind, String message) {
-    command.getErr().println("error: " + message);
+    command.getErr().println("error: " + Printable.lines(message));
     if (json) {
       command.getOut().println(Output.toJson(new Document(kind, message)));
     }

@@ -209,7 +209,9 @@ final class GcCommand {
 
   private static String listing(List<GarbageEntity> listed, long count, String note, String fate) {
     StringBuilder text = new StringBuilder();
-    listed.forEach(entity -> text.append(entity.getBranch() + "\t" + entity.getId() + note + "\n"));
+    listed.forEach(
+        entity ->
+            text.append(entity.getBranch() + "\t" + Printable.line(entity.getId()) + note + "\n"));
     String cut =
         listed.size() < count
             ? String.format(Locale.ROOT, "; the first %,d are listed", listed.size())

@@ -84,10 +84,13 @@ final class GetCommand extends ClientCommand {
             documents(from),
             documents(to),
             from.size() > limit || to.size() > limit);
-    var text = new StringBuilder(id + (entity.type().isEmpty() ? "" : " (" + entity.type() + ")"));
+    String type = entity.type().isEmpty() ? "" : " (" + entity.type() + ")";
+    var text = new StringBuilder(Printable.line(id + type));
     text.append(entity.kept() ? ", kept" : "");
     new TreeMap<>(entity.props())
-        .forEach((name, value) -> text.append("\n  " + name + " = " + JsonValues.format(value)));
+        .forEach(
+            (name, value) ->
+                text.append("\n  " + Printable.line(name) + " = " + JsonValues.format(value)));
     if (document.contentBytes() > 0) {
       text.append("\n  content: " + document.contentBytes() + " bytes");
     }
@@ -106,6 +109,8 @@ final class GetCommand extends ClientCommand {
 
   private static String line(String arrow, String otherEnd, Link link) {
     String props = link.props().isEmpty() ? "" : " " + JsonValues.format(link.props());
-    return "\n  %s %s (%s, key %s)%s".formatted(arrow, otherEnd, link.type(), link.key(), props);
+    return "\n  "
+        + Printable.line(
+            "%s %s (%s, key %s)%s".formatted(arrow, otherEnd, link.type(), link.key(), props));
   }
 }

@@ -40,6 +40,7 @@ final class LinkCommand extends ClientCommand {
 
   @Override
   void checkOptions() {
+    Props.parse(props);
     if (remove && key == null) {
       throw new Failure("--remove needs the link's --key; `branchgraph get` shows it");
     }
@@ -52,7 +53,7 @@ final class LinkCommand extends ClientCommand {
     output.result(
         result,
         "%s the link with key %s at stamp %s."
-            .formatted(remove ? "Removed" : "Wrote", result.key(), result.stamp()));
+            .formatted(remove ? "Removed" : "Wrote", Printable.line(result.key()), result.stamp()));
   }
 
   /** Returns the link's key. */

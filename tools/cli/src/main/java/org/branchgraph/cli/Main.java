@@ -2,6 +2,8 @@ package org.branchgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +20,8 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)
 public final class Main {
+  private static final String UNDECODED = "\uFFFD";
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           // Running a cluster.
@@ -65,7 +69,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    var out = new PrintWriter(System.out, true, UTF_8);
+    // System.out would hide its errors.
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
     var err = new PrintWriter(System.err, true, UTF_8);
     System.exit(run(out, err, args));
   }
@@ -81,12 +86,28 @@ public final class Main {
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, Durations::parse)
+            .setExecutionStrategy(Main::execute)
             .setParameterExceptionHandler(errors)
             .setExecutionExceptionHandler(errors)
             .execute(args);
-    out.flush();
+    if (out.checkError()) {
+      err.println("error: the result could not be written in full to standard output");
+      code = Math.max(code, CommandLine.ExitCode.SOFTWARE);
+    }
     err.flush();
     return code;
+  }
+
+  private static int execute(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.contains(UNDECODED)) {
+        throw new CommandLine.ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "'%s' has bytes that are no text in this locale; set LC_ALL=C.UTF-8, and write UTF-8"
+                .formatted(argument));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Knows only the subcommand that is named, if one is: inspecting them all slows every start. */

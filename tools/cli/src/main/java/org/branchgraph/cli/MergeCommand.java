@@ -108,7 +108,7 @@ final class MergeCommand implements Callable<Integer> {
     } else if (prefer.equals(target) || prefer.equals("target")) {
       return MergeRequest.Side.TARGET;
     }
-    throw new Failure(
+    throw new UsageException(
         "--prefer is '%s'; give source, target, '%s' or '%s'".formatted(prefer, source, target));
   }
 

@@ -30,12 +30,12 @@ public final class Output {
    * @param text the same for a person
    */
   public void result(Object document, String text) {
-    out().println(json ? toJson(document) : text.stripTrailing());
+    out().println(Printable.lines(json ? toJson(document) : text.stripTrailing()));
   }
 
   /** Says what is going on, without disturbing the result. */
   public void progress(String message) {
-    err().println(message);
+    err().println(Printable.lines(message));
   }
 
   /** Standard output, for a result too large to build in memory. */

@@ -2,11 +2,13 @@ package org.branchgraph.cli;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "put", description = "Create an entity, or change its type, props or content.")
 final class PutCommand extends ClientCommand {
+  private static final int CONTENT_BYTES_MAX = 16 << 20;
+
   private record Document(String id, boolean created, long stamp) {}
 
   @Parameters(index = "0", paramLabel = "ID")
@@ -34,16 +38,35 @@ final class PutCommand extends ClientCommand {
   @Mixin private BranchOption branch;
 
   @Override
+  void checkOptions() {
+    Props.parse(props);
+  }
+
+  @Override
   void run(Database db) throws IOException {
-    ByteString content =
-        contentFile == null ? null : ByteString.copyFrom(Files.readAllBytes(contentFile));
+    ByteString content = contentFile == null ? null : content(contentFile);
     Document result = branch.in(db).run(Isolation.STRONG, tx -> put(tx, content));
     output.result(
         result,
-        (result.created() ? "Created " : "Changed ") + id + " at stamp " + result.stamp() + ".");
+        (result.created() ? "Created " : "Changed ")
+            + Printable.line(id)
+            + " at stamp "
+            + result.stamp()
+            + ".");
     if (result.created()) {
       output.progress(
           "It will be collected unless root reaches it; see `branchgraph link` and `keep`.");
+    }
+  }
+
+  private static ByteString content(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(CONTENT_BYTES_MAX + 1);
+      if (bytes.length > CONTENT_BYTES_MAX) {
+        throw new InvalidArgumentException(
+            file + " is over the limit of 16 MiB for content; split it");
+      }
+      return ByteString.copyFrom(bytes);
     }
   }
 

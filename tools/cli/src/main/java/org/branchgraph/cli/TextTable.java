@@ -16,7 +16,7 @@ final class TextTable {
   }
 
   void row(Object... cells) {
-    List<String> row = Arrays.stream(cells).map(String::valueOf).toList();
+    List<String> row = Arrays.stream(cells).map(String::valueOf).map(Printable::line).toList();
     for (int i = 0; i < widths.length; i++) {
       widths[i] = Math.max(widths[i], row.get(i).length());
     }

@@ -154,18 +154,19 @@ final class TortureCommand implements Callable<Integer> {
 
   private void refuseContradictions() {
     if (seconds < 1 || !(scale > 0 && scale <= 1) || nodes < 3) {
-      throw new Failure(
+      throw new UsageException(
           "give --seconds of at least 1, a --scale above 0 and up to 1, and at least 3 --nodes");
     }
     if (config == null && (partner != null || disconnected)) {
-      throw new Failure("--partner and --disconnected are for a running cluster; pass --config");
+      throw new UsageException(
+          "--partner and --disconnected are for a running cluster; pass --config");
     }
     if (config != null && faults != null) {
-      throw new Failure(
+      throw new UsageException(
           "faults are injected only into a fresh cluster; leave out --config or --faults");
     }
     if (scenario == Scenario.SYNC && (noPartner || (config != null && partner == null))) {
-      throw new Failure("the sync scenario needs a partner cluster");
+      throw new UsageException("the sync scenario needs a partner cluster");
     }
   }
 

@@ -42,6 +42,13 @@ final class TraverseCommand extends ClientCommand {
   @Mixin private AtOption at;
 
   @Override
+  void checkOptions() {
+    if ((maxDepth != null && maxDepth < 0) || (limit != null && limit < 1)) {
+      throw new Failure("give a --max-depth of 0 or more, and a --limit of 1 or more");
+    }
+  }
+
+  @Override
   void run(Database db) {
     Branch source = branch.in(db);
     try (Transaction tx = source.transactionAt(at.stampOn(source))) {
@@ -52,7 +59,7 @@ final class TraverseCommand extends ClientCommand {
         List<String> ids = tx.traverse(walk()).toList();
         output.result(new Document(ids.size(), ids), "");
       } else {
-        tx.traverse(walk()).forEach(id -> output.out().print(id + "\n"));
+        tx.traverse(walk()).forEach(id -> output.out().print(Printable.line(id) + "\n"));
       }
     }
   }

@@ -47,7 +47,9 @@ class ArchiveIT {
       nodes.add(shell("exec " + BRANCHGRAPH + node + joining + " >log" + i + " 2>&1").start());
     }
     assertThat(Poll.until(Duration.ofMinutes(3), this::isHealthy)).isTrue();
-    succeed(BRANCHGRAPH + "put réach/1 --type Reach flow=3.5");
+    succeed("LC_ALL= LANG=xx_XX.UTF-8 " + BRANCHGRAPH + "put réach/1 --type Reach flow=3.5");
+
+    assertThat(run(BRANCHGRAPH + "get root >/dev/full").exitCode()).isOne();
 
     String token = Config.load(dir.resolve("secrets/client.json")).token();
     assertThat(fetch("/health", "")).contains("serving");

@@ -7,6 +7,7 @@ import static org.branchgraph.client.Isolation.STRONG;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -219,6 +220,72 @@ class FileCommandsTest {
     json("link", "root", "contains", "a", "--key", "k", "--remove");
     assertThat(attached()).isEmpty();
     assertThat(Cli.run(on("get", "nobody")).err()).contains("no entity 'nobody'");
+  }
+
+  @Test
+  void usersNamesCannotPassForLinesOrForATerminalsCommands() {
+    String id = "a\nghost\033[2J";
+    json("put", id, "--type", id, id + "=\u009b");
+    json("link", "root", id, id, "--key", id);
+    Cli diff = Cli.run("diff", "main", branch, "--config", cluster.clientConfig());
+
+    for (Cli run :
+        List.of(
+            diff,
+            Cli.run(on("get", id)),
+            Cli.run(on("history", id)),
+            Cli.run(on("traverse", "root")))) {
+      assertThat(run.out())
+          .contains("a\\nghost\\u001b[2J")
+          .doesNotContain("\nghost", "\033", "\u009b");
+    }
+    assertThat(json("traverse", "root").at("/ids/0").asText()).isEqualTo(id);
+  }
+
+  @Test
+  void badUsageExitsWithTwo() {
+    for (String command :
+        List.of(
+            "import",
+            "keep",
+            "put x novalue",
+            "put M\uFFFDhle",
+            "link a b c --remove",
+            "traverse root --max-depth -1",
+            "import --entities t.csv --skip-lines -1")) {
+      assertThat(Cli.run(on((Object[]) command.split(" "))).exitCode()).as(command).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void contentOverTheLimitIsRefusedWithoutBeingRead() throws IOException {
+    try (var huge = new RandomAccessFile(dir.resolve("huge").toFile(), "rw")) {
+      huge.setLength(3L << 30);
+    }
+    Cli refused = Cli.run(on("put", "a", "--content", dir.resolve("huge"), "--json"));
+    assertThat(refused.document().get("message").asText()).contains("16 MiB");
+  }
+
+  @Test
+  void aTagInADigestIsEachBranchsOwn() {
+    List<Branch> forks = branch.forkMany(List.of(branch + "-1", branch + "-2"));
+    for (Branch fork : forks) {
+      fork.run(STRONG, tx -> tx.link("root", fork.name(), "root"));
+      fork.tag("final");
+    }
+    JsonNode all =
+        Cli.json(
+            "digest",
+            "--branch",
+            branch + "-*",
+            "--at",
+            "final",
+            "--config",
+            cluster.clientConfig());
+    for (Branch fork : forks) {
+      assertThat(all.at("/branches/" + fork + "/digest").asText())
+          .isEqualTo(fork.digest().digest());
+    }
   }
 
   private JsonNode importLinks(String rows, Object... options) throws IOException {

@@ -168,6 +168,17 @@ class OtherLinksTest {
     assertThat(links()).hasSize(4);
   }
 
+  @Test
+  @ExpectedToFail("Only its key shows that an import made a link, and a user may choose that key")
+  void aUsersLinkWithTheKeyZeroIsNotReplaced() throws IOException {
+    link("a", "link", "c", "0");
+    options.existing = Existing.REPLACE;
+    options.links = files("source,target\na,b\n");
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).contains("a link c 0");
+  }
+
   private long river(String... parts) throws IOException {
     options.entities = options.links = files(parts);
     options.sourceColumn = "id";

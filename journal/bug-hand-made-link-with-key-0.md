@@ -1,0 +1,13 @@
+# `--replace` removes a user's link whose key is `0` (open)
+
+**Found by** a model, testing independently.
+
+**How it showed.** A link that a program had made with the key `0` was removed as one that the table no longer lists.
+
+**Cause.** Nothing but the keys `0`, `0-1` and so on shows that an import made a link.
+
+**Fix.** None. Released imports wrote those keys with no other trace, so on existing data the two links are the same record. New imports could take a key that users are unlikely to choose, but then two branches that import one row before and after the upgrade would merge into two links, and the old links would remain ambiguous.
+
+**Cost.** None.
+
+**Test.** `OtherLinksTest.aUsersLinkWithTheKeyZeroIsNotReplaced`, which is expected to fail.
