@@ -1,13 +1,11 @@
 package org.branchgraph.console;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
-import java.util.function.Function;
+import java.io.InputStream;
+import java.util.Map;
 
 /** Serves the pages with {@code GET /...}, and their data with {@code POST /api/CALL}. */
-public final class Console implements HttpHandler {
+public final class Console {
   private static final String API = "/api/";
 
   /** Nothing from elsewhere, nothing inline, and no way for a script to turn text into markup. */
@@ -16,40 +14,32 @@ public final class Console implements HttpHandler {
           + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
+  private static final Map<String, String> HEADERS =
+      Map.of(
+          "Content-Security-Policy", POLICY,
+          "X-Content-Type-Options", "nosniff",
+          "Referrer-Policy", "no-referrer",
+          "Cache-Control", "no-store");
+
   private final Bridge bridge;
-  private final Function<Headers, String> tokenIn;
 
-  public Console(Backend backend, Function<Headers, String> tokenIn) {
+  public Console(Backend backend) {
     this.bridge = new Bridge(backend);
-    this.tokenIn = tokenIn;
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response = route(exchange);
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", response.type());
-      headers.set("Content-Security-Policy", POLICY);
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Referrer-Policy", "no-referrer");
-      headers.set("Cache-Control", "no-store");
-      exchange.sendResponseHeaders(response.status(), response.body().size());
-      response.body().writeTo(exchange.getResponseBody());
-    }
+  /** The path is taken as it was sent. The body is read only if the token is good. */
+  public Response answer(String method, String path, String token, InputStream body)
+      throws IOException {
+    return route(method, path, token, body).with(HEADERS);
   }
 
-  private Response route(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getRawPath();
+  private Response route(String method, String path, String token, InputStream body)
+      throws IOException {
     boolean call = path.startsWith(API);
     String allowed = call ? "POST" : "GET";
-    if (!exchange.getRequestMethod().equals(allowed)) {
-      exchange.getResponseHeaders().set("Allow", allowed);
-      return Response.text(405, "use " + allowed);
-    } else if (!call) {
-      return Assets.get(path);
+    if (!method.equals(allowed)) {
+      return Response.text(405, "use " + allowed).with(Map.of("Allow", allowed));
     }
-    String token = tokenIn.apply(exchange.getRequestHeaders());
-    return bridge.answer(path.substring(API.length()), token, exchange.getRequestBody());
+    return call ? bridge.answer(path.substring(API.length()), token, body) : Assets.get(path);
   }
 }

@@ -53,6 +53,10 @@ public final class GrpcServer {
   private static final int HEALTH_STREAMS_MAX = 1024;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int STREAMS_PER_CONNECTION_MAX = 1024;
+
+  /** A reset frees its stream's place at once, so those bound no rate. All may time out twice. */
+  private static final int RESETS_PER_SECOND_MAX = 2 * STREAMS_PER_CONNECTION_MAX;
+
   private static final int UNARY_CALLS_MAX = 4096;
   private static final int KEEPALIVE_SECONDS = 60;
 
@@ -102,6 +106,7 @@ public final class GrpcServer {
             .addStreamTracerFactory(intake)
             .addStreamTracerFactory(outflow)
             .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION_MAX)
+            .maxRstFramesPerWindow(RESETS_PER_SECOND_MAX, 1)
             // The kernel looks for dead clients. gRPC's timer would not move with its connection.
             .keepAliveTime(Long.MAX_VALUE, SECONDS)
             .withChildOption(ChannelOption.SO_KEEPALIVE, true)

@@ -1,39 +1,57 @@
 package org.branchgraph.server.front;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.BindException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.branchgraph.console.Backend;
 import org.branchgraph.console.Console;
+import org.branchgraph.console.Response;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.transport.Lobby;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /health} to anyone, and {@code /metrics} and the console to readers. */
+/**
+ * Serves {@code /health} to anyone, and {@code /metrics} and the console to readers. It has a
+ * thread of its own, so that it answers while the lanes are busy.
+ */
 public final class WebServer implements AutoCloseable {
-  private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
-
-  static {
-    // The JDK's server takes its limits from nowhere else.
-    System.setProperty("jdk.httpserver.maxConnections", "256");
-    System.setProperty("sun.net.httpserver.maxReqTime", "30");
-    System.setProperty("sun.net.httpserver.maxRspTime", "60");
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
-  }
+  private static final int CONNECTIONS_MAX = 256;
+  private static final int HEADER_BYTES_MAX = 32 << 10;
 
   private final Backend scrapers;
-  private final Metrics metrics;
+  private final Console console;
+  private final Supplier<byte[]> metrics;
   private final BooleanSupplier ready;
-  private final HttpServer server;
+  private final @Nullable SslContext tls;
+  private final Lobby<Channel> lobby = new Lobby<>("HTTP", CONNECTIONS_MAX, Channel::close);
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("http"), EpollIoHandler.newFactory());
+  private final Channel listener;
 
   /** Starts to listen, in the clear if there is no identity. */
   public WebServer(
@@ -44,69 +62,94 @@ public final class WebServer implements AutoCloseable {
       Metrics metrics,
       BooleanSupplier ready)
       throws IOException {
-    this.scrapers = new LaneBackend(tokenChecks);
+    this(
+        address,
+        identity,
+        new LaneBackend(frontend),
+        new LaneBackend(tokenChecks),
+        metrics::scrape,
+        ready);
+  }
+
+  WebServer(
+      InetSocketAddress address,
+      @Nullable TlsIdentity identity,
+      Backend backend,
+      Backend scrapers,
+      Supplier<byte[]> metrics,
+      BooleanSupplier ready)
+      throws IOException {
+    this.scrapers = scrapers;
     this.metrics = metrics;
     this.ready = ready;
-    server = bind(address, identity);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/health", this::health);
-    server.createContext("/metrics", this::metrics);
-    server.createContext("/", new Console(new LaneBackend(frontend), WebServer::tokenIn));
-    server.start();
+    console = new Console(backend);
+    tls = identity == null ? null : identity.serverContext();
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(EpollServerSocketChannel.class)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(new Acceptor())
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      Throwable cause = bound.cause();
+      throw new IOException(
+          "cannot listen for HTTP on " + address + ": " + cause.getMessage(), cause);
+    }
+    listener = bound.channel();
   }
 
-  private static HttpServer bind(InetSocketAddress address, @Nullable TlsIdentity identity)
-      throws IOException {
-    try {
-      if (identity == null) {
-        return HttpServer.create(address, 0);
+  int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  private final class Acceptor extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      if (tls != null) {
+        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
       }
-      HttpsServer secure = HttpsServer.create(address, 0);
-      secure.setHttpsConfigurator(new HttpsConfigurator(identity.jdkContext()));
-      return secure;
-    } catch (BindException e) {
-      throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
+      channel
+          .pipeline()
+          .addLast(
+              new HttpServerCodec(
+                  new HttpDecoderConfig()
+                      .setMaxInitialLineLength(HEADER_BYTES_MAX)
+                      .setMaxHeaderSize(HEADER_BYTES_MAX)),
+              new HttpServerExpectContinueHandler(),
+              new HttpServerKeepAliveHandler(),
+              new WebConnection(channel, lobby, WebServer.this::answer));
     }
   }
 
-  private void health(HttpExchange exchange) throws IOException {
-    if (ready.getAsBoolean()) {
-      respond(exchange, 200, "serving");
-    } else {
-      respond(exchange, 503, "not serving");
+  private Response answer(HttpRequest request, InputStream body) throws IOException {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    String token = Bearer.token(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if (path.startsWith("/health")) {
+      return ready.getAsBoolean()
+          ? Response.text(200, "serving")
+          : Response.text(503, "not serving");
     }
+    return path.startsWith("/metrics")
+        ? metrics(token)
+        : console.answer(request.method().name(), path, token, body);
   }
 
-  private void metrics(HttpExchange exchange) throws IOException {
+  private Response metrics(String token) {
     try {
-      scrapers.requireReader(tokenIn(exchange.getRequestHeaders()));
+      scrapers.requireReader(token);
     } catch (Failure failure) {
-      boolean later = failure.isTransient();
-      respond(exchange, later ? 503 : 403, later ? "not serving" : "send a reader's bearer token");
-      return;
+      return failure.isTransient()
+          ? Response.text(503, "not serving")
+          : Response.text(403, "send a reader's bearer token");
     }
-    respond(exchange, 200, Metrics.CONTENT_TYPE, metrics.scrape());
-  }
-
-  private static String tokenIn(Headers headers) {
-    return Bearer.token(headers.getFirst("Authorization"));
-  }
-
-  private static void respond(HttpExchange exchange, int status, String line) throws IOException {
-    respond(exchange, status, PLAIN_TEXT, (line + "\n").getBytes(UTF_8));
-  }
-
-  private static void respond(HttpExchange exchange, int status, String type, byte[] body)
-      throws IOException {
-    try (exchange) {
-      exchange.getResponseHeaders().set("Content-Type", type);
-      exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
-    }
+    return new Response(200, Metrics.CONTENT_TYPE, UnsafeByteOperations.unsafeWrap(metrics.get()));
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    loop.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
   }
 }

@@ -2,12 +2,14 @@ package org.branchgraph.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import org.branchgraph.console.Console;
+import org.branchgraph.console.Response;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,8 @@ class LargeClusterTest {
   void putsTroubleFirstAndFindsTheRest() throws IOException {
     int port = Ports.freeFor(1);
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
-    server.createContext("/", new Console(cluster, headers -> ""));
+    Console console = new Console(cluster);
+    server.createContext("/", exchange -> answer(console, exchange));
     server.start();
     try (Browser browser = new Browser()) {
       browser.signIn("http://127.0.0.1:" + port + "/", "any");
@@ -115,5 +118,17 @@ class LargeClusterTest {
     cluster.answers = false;
     browser.awaitText("has not joined", "999 up");
     assertThat(browser.count(".stale")).isOne();
+  }
+
+  private static void answer(Console console, HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getRawPath();
+      Response response =
+          console.answer(exchange.getRequestMethod(), path, "", exchange.getRequestBody());
+      response.headers().forEach(exchange.getResponseHeaders()::set);
+      exchange.getResponseHeaders().set("Content-Type", response.type());
+      exchange.sendResponseHeaders(response.status(), response.body().size());
+      response.body().writeTo(exchange.getResponseBody());
+    }
   }
 }

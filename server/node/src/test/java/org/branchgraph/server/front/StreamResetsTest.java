@@ -1,0 +1,112 @@
+package org.branchgraph.server.front;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.MethodDescriptor;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.ReplyBatch;
+import org.branchgraph.server.lane.Lanes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class StreamResetsTest {
+  private static final String HOST = "127.0.0.1";
+
+  /** POST, http and the path "/", from HPACK's fixed table. */
+  private static final byte[] HEADERS = {(byte) 0x83, (byte) 0x86, (byte) 0x84};
+
+  private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
+
+  @Test
+  void aConnectionThatResetsStreamsWithoutEndIsSentAway() throws IOException {
+    try (Lanes lanes = new Lanes(1, 1)) {
+      lanes.start();
+      List<Frontend> frontends = List.of(new Unused(lanes.all().getFirst()));
+      var server =
+          new GrpcServer(
+              new InetSocketAddress(HOST, 0),
+              null,
+              frontends,
+              new Metrics(),
+              new HeapBudget(1 << 30));
+      try (Socket socket = new Socket(HOST, server.port())) {
+        assertThat(reasonForEnd(socket)).contains("too_many_rststreams");
+      } finally {
+        server.disconnect();
+      }
+    }
+  }
+
+  /** Each lot ends with settings, which the node answers once it has got that far. */
+  private String reasonForEnd(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    unsent.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+    add(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
+    for (int stream = 1; stream < 1_000_000; ) {
+      for (int i = 0; i < 500; i++, stream += 2) {
+        add(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, stream, HEADERS);
+        add(Http2FrameTypes.RST_STREAM, 0, stream, new byte[Integer.BYTES]);
+      }
+      add(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
+      unsent.writeTo(socket.getOutputStream());
+      unsent.reset();
+      for (byte type = 0; type != Http2FrameTypes.SETTINGS; ) {
+        int lengthAndType = in.readInt();
+        type = (byte) lengthAndType;
+        byte[] rest = in.readNBytes(1 + Integer.BYTES + (lengthAndType >>> Byte.SIZE));
+        if (type == Http2FrameTypes.GO_AWAY) {
+          return new String(rest, US_ASCII);
+        }
+      }
+    }
+    return "none";
+  }
+
+  private void add(byte type, int flags, int stream, byte[] payload) throws IOException {
+    DataOutputStream frame = new DataOutputStream(unsent);
+    frame.writeInt(payload.length << Byte.SIZE | type);
+    frame.writeByte(flags);
+    frame.writeInt(stream);
+    frame.write(payload);
+  }
+
+  private record Unused(Lane lane) implements Frontend {
+    @Override
+    public Collection<MethodDescriptor<?, ?>> methods() {
+      return List.of();
+    }
+
+    @Override
+    public Caller authenticate(String token, Deadline deadline) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline limit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Stream open(String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
