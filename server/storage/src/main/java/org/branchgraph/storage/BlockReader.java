@@ -2,11 +2,23 @@ package org.branchgraph.storage;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes one block of a {@link Table} at a time. While they come in order it reads ahead. */
+/**
+ * Decodes one block of a {@link Table} at a time. While they come in order it reads ahead.
+ *
+ * <p>A large value ends its block, and only those who ask for it have drawn memory for it. So of a
+ * large block it holds just the head, which has all the keys.
+ */
 final class BlockReader {
   private static final int READ_AHEAD_MAX = 64 << 10;
+  private static final int LARGE_BYTES = 512 << 10;
+  private static final int HEAD_BYTES = 128 << 10;
+
+  /** Enough to unpack a head from, even if that did not shrink. */
+  private static final int PIECE_BYTES = 2 * HEAD_BYTES;
+
   private static final byte[] NONE = {};
 
   private final Table table;
@@ -14,7 +26,7 @@ final class BlockReader {
   private byte[] window = NONE;
   private long windowAt;
 
-  /** The window, or the block unpacked. */
+  /** The window, the block unpacked, or the head of either. */
   private byte[] entries = NONE;
 
   private int block = -1;
@@ -37,28 +49,52 @@ final class BlockReader {
 
   /** Moves to before the block's first entry. */
   void load(int wanted) {
+    load(wanted, false);
+    block = wanted;
+    key = NONE;
+  }
+
+  private void load(int wanted, boolean whole) {
     long place = table.place(wanted, mayWait);
     long offset = place >>> Integer.SIZE;
     int length = (int) (place & ~Table.PACKED);
-    if (offset < windowAt || offset + length > windowAt + window.length) {
+    boolean headOnly = !whole && length > LARGE_BYTES;
+    if (headOnly) {
+      verifyInPieces(offset, length);
+    }
+    int held = headOnly ? PIECE_BYTES : length;
+    if (offset < windowAt || offset + held > windowAt + window.length) {
       int ahead = wanted == block + 1 ? Math.min(READ_AHEAD_MAX, 2 * window.length) : 0;
-      window = table.read(offset, length, ahead, mayWait);
+      window = table.read(offset, held, ahead, mayWait);
       windowAt = offset;
     }
     at = (int) (offset - windowAt);
     end = at + length - Table.CRC_BYTES;
-    int crc = Ints.fromBytes(window[end], window[end + 1], window[end + 2], window[end + 3]);
-    if (crc != Table.crc(window, at, end, offset)) {
+    if (!headOnly && intAt(window, end) != Table.crc(window, at, end, offset)) {
       throw table.damage(offset);
     }
     entries = window;
     if ((place & Table.PACKED) != 0) {
-      entries = Packer.unpack(window, at, end - at);
+      int packed = Math.min(end, window.length) - at;
+      end = Packer.unpackedLength(window, at);
+      entries = Packer.unpack(window, at, packed, whole || end <= LARGE_BYTES ? end : HEAD_BYTES);
       at = 0;
-      end = entries.length;
     }
-    block = wanted;
-    key = NONE;
+  }
+
+  private void verifyInPieces(long offset, int length) {
+    CRC32C crc = new CRC32C();
+    long crcAt = offset + length - Table.CRC_BYTES;
+    for (long from = offset; from < crcAt; from += PIECE_BYTES) {
+      crc.update(table.read(from, (int) Math.min(PIECE_BYTES, crcAt - from), 0, mayWait));
+    }
+    if (intAt(table.read(crcAt, Table.CRC_BYTES, 0, mayWait), 0) != Table.crc(crc, offset)) {
+      throw table.damage(offset);
+    }
+  }
+
+  private static int intAt(byte[] bytes, int at) {
+    return Ints.fromBytes(bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]);
   }
 
   /** The next entry's key, or null at the end of the block. */
@@ -84,8 +120,17 @@ final class BlockReader {
     return valueBytes < 0;
   }
 
+  int valueBytes() {
+    return valueBytes;
+  }
+
   byte[] value() {
-    return Arrays.copyOfRange(entries, at - valueBytes, at);
+    if (at <= entries.length) {
+      return Arrays.copyOfRange(entries, at - valueBytes, at);
+    }
+    BlockReader whole = new BlockReader(table, true);
+    whole.load(block, true);
+    return Arrays.copyOfRange(whole.entries, whole.end - valueBytes, whole.end);
   }
 
   private int varint() {

@@ -112,8 +112,12 @@ final class ChangeLog implements AutoCloseable {
     return key;
   }
 
+  int valueBytes(int change) {
+    return bytes.getInt(offset(change) + VALUE_LENGTH);
+  }
+
   byte[] value(int change) {
-    byte[] value = new byte[bytes.getInt(offset(change) + VALUE_LENGTH)];
+    byte[] value = new byte[valueBytes(change)];
     bytes.get(offset(change) + HEADER_BYTES + keyLength(change), value);
     return value;
   }

@@ -265,6 +265,11 @@ final class Memtable extends Shared {
     }
 
     @Override
+    int valueBytes() {
+      return log.valueBytes(sorted[at]);
+    }
+
+    @Override
     long sequence() {
       return firstSequence + sorted[at];
     }

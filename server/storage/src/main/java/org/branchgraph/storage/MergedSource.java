@@ -40,6 +40,11 @@ final class MergedSource extends Source {
   }
 
   @Override
+  int valueBytes() {
+    return sources[top].valueBytes();
+  }
+
+  @Override
   void next() {
     Source source = sources[top];
     source.next();

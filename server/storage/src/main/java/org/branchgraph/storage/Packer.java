@@ -35,12 +35,16 @@ final class Packer implements AutoCloseable {
     return packed.position();
   }
 
-  static byte[] unpack(byte[] bytes, int from, int length) {
-    ByteBuffer packed = ByteBuffer.wrap(bytes, from, length);
-    byte[] block = new byte[packed.getInt()];
+  static int unpackedLength(byte[] bytes, int from) {
+    return ByteBuffer.wrap(bytes).getInt(from);
+  }
+
+  /** The block's first bytes, as many as are wanted. */
+  static byte[] unpack(byte[] bytes, int from, int length, int wanted) {
+    byte[] block = new byte[wanted];
     try (Inflater inflater = new Inflater(true)) {
-      inflater.setInput(packed);
-      Invariants.check(inflater.inflate(block) == block.length, "a block that unpacks whole");
+      inflater.setInput(bytes, from + Integer.BYTES, length - Integer.BYTES);
+      Invariants.check(inflater.inflate(block) == wanted, "a block that unpacks far enough");
       return block;
     } catch (DataFormatException e) {
       throw new IllegalStateException("a block matches its checksum and does not unpack", e);

@@ -44,6 +44,11 @@ final class Reading implements Cursor {
   }
 
   @Override
+  public int valueBytes() {
+    return open().valueBytes();
+  }
+
+  @Override
   public void next() {
     Invariants.check(valid(), "a cursor moves within its range");
     Source source = open();

@@ -16,6 +16,10 @@ abstract class Source implements AutoCloseable {
 
   abstract byte[] value();
 
+  int valueBytes() {
+    return value().length;
+  }
+
   abstract void next();
 
   /** Moves, in either direction, to the first key at or after this one. */

@@ -111,7 +111,11 @@ final class Table extends Shared {
   static int crc(byte[] array, int from, int to, long fileOffset) {
     CRC32C crc = new CRC32C();
     crc.update(array, from, to - from);
-    return (int) (crc.getValue() ^ ~fileOffset);
+    return crc(crc, fileOffset);
+  }
+
+  static int crc(CRC32C ofBytes, long fileOffset) {
+    return (int) (ofBytes.getValue() ^ ~fileOffset);
   }
 
   static long filterLine(long prefix, int lines) {

@@ -31,6 +31,11 @@ final class TableSource extends Source {
   }
 
   @Override
+  int valueBytes() {
+    return reader.valueBytes();
+  }
+
+  @Override
   void next() {
     byte[] found = reader.next();
     arrive(found == null ? enter(reader.block() + 1) : found);

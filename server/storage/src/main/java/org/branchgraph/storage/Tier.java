@@ -129,6 +129,11 @@ record Tier(long number, List<Piece> pieces) {
     }
 
     @Override
+    int valueBytes() {
+      return within().valueBytes();
+    }
+
+    @Override
     void next() {
       Source source = within();
       source.next();

@@ -150,6 +150,7 @@ final class LayerRows {
   static Map<Side, byte[]> load(long position, Set<Side> sides, Function<KeyRange, Cursor> source) {
     Map<Side, PageWriter> records = new EnumMap<>(Side.class);
     sides.forEach(side -> records.put(side, new PageWriter()));
+    Map<Side, byte[]> rows = new EnumMap<>(Side.class);
     try (Cursor cursor = source.apply(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
       while (cursor.valid()) {
         byte[] key = cursor.key();
@@ -157,13 +158,15 @@ final class LayerRows {
         PageWriter row = records.get(side);
         if (row == null || row.bytes() > side.rowBytesMax) {
           Side.skip(cursor);
+        } else if (cursor.valueBytes() > side.rowBytesMax) {
+          records.remove(side);
+          rows.put(side, TOO_LONG);
         } else {
           row.add(key, cursor.value(), StoredValues.VALUE_OFFSET);
           Skips.record(cursor, key);
         }
       }
     }
-    Map<Side, byte[]> rows = new EnumMap<>(Side.class);
     records.forEach(
         (side, row) ->
             rows.put(side, row.bytes() > side.rowBytesMax ? TOO_LONG : Row.of(row.build())));

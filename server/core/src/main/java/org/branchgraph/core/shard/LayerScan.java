@@ -291,7 +291,7 @@ final class LayerScan {
         new KeyRange(Column.GRAPH, Keys.stored(layer, key, stamp), Keys.stored(layer, key, since));
     try (Cursor cursor = scan(wanted)) {
       if (cursor.valid()) {
-        add(page, cursor.key(), cursor.value());
+        add(page, cursor.key(), cursor);
       }
     }
   }
@@ -331,10 +331,8 @@ final class LayerScan {
               ? taken == 0 || (spec.getHistory() && !isFull(taken))
               : taken > 0 && spec.getSuperseded();
       if (wanted) {
-        byte[] value = cursor.value();
-        add(page, key, value);
         taken++;
-        valueBytes += value.length - StoredValues.VALUE_OFFSET;
+        valueBytes += add(page, key, cursor) - StoredValues.VALUE_OFFSET;
       }
       boolean enough =
           taken > 1 && spec.getHistoryBytes() > 0 && valueBytes >= spec.getHistoryBytes();
@@ -368,8 +366,10 @@ final class LayerScan {
     }
   }
 
-  private void add(PageWriter page, byte[] key, byte[] value) {
-    requireRoom(value.length);
+  /** Returns the length of the stored value. */
+  private int add(PageWriter page, byte[] key, Cursor cursor) {
+    requireRoom(cursor.valueBytes());
+    byte[] value = cursor.value();
     int before = page.bytes();
     if (wantsContent(Keys.storedPart(key))) {
       addWithContent(page, Keys.recordKey(key), StoredValues.version(Keys.stamp(key), value));
@@ -377,6 +377,7 @@ final class LayerScan {
       page.add(key, value, StoredValues.VALUE_OFFSET);
     }
     bytes += page.bytes() - before;
+    return value.length;
   }
 
   private boolean wantsContent(Part part) {

@@ -45,6 +45,11 @@ final class PositionsCursor implements Cursor {
   }
 
   @Override
+  public int valueBytes() {
+    return all.valueBytes();
+  }
+
+  @Override
   public void next() {
     all.next();
     settle();

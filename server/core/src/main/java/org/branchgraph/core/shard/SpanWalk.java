@@ -82,6 +82,11 @@ final class SpanWalk implements AutoCloseable {
     }
 
     @Override
+    public int valueBytes() {
+      return cursor.valueBytes();
+    }
+
+    @Override
     public void next() {
       cursor.next();
     }

@@ -8,6 +8,11 @@ public interface Cursor extends AutoCloseable {
 
   byte[] value();
 
+  /** The length of the value, which a store may know without loading it. */
+  default int valueBytes() {
+    return value().length;
+  }
+
   void next();
 
   /** Moves to the first key at or after this one, which must not lie before the range. */
