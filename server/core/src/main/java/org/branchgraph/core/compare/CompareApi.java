@@ -139,9 +139,10 @@ public final class CompareApi {
     List<Branch> branches = snapshots.match(request.getBranchesList(), true, deadline);
     return SnapshotList.newBuilder()
         .addAllSnapshots(
-            request.getAt() == 0
-                ? snapshots.latest(branches, deadline)
-                : snapshots.at(branches, request.getAt(), deadline))
+            snapshots.withAncestors(
+                request.getAt() == 0
+                    ? snapshots.latest(branches, deadline)
+                    : snapshots.at(branches, request.getAt(), deadline)))
         .build();
   }
 

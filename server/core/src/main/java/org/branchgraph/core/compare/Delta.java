@@ -2,10 +2,12 @@ package org.branchgraph.core.compare;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -97,8 +99,9 @@ public final class Delta {
   /** The newest view that both descend from. */
   public static View common(View one, View other) {
     List<Layer> common = new ArrayList<>();
+    Map<Integer, Layer> others = Maps.uniqueIndex(other.layers(), Layer::id);
     for (Layer layer : one.layers()) {
-      Layer same = layerOf(other, layer.id());
+      Layer same = others.get(layer.id());
       if (same != null) {
         common.add(same.stamp() < layer.stamp() ? same : layer);
       }
@@ -279,8 +282,9 @@ public final class Delta {
 
   private static List<Stretch> above(View shared, View view) {
     List<Stretch> stretches = new ArrayList<>();
+    Map<Integer, Layer> byId = Maps.uniqueIndex(shared.layers(), Layer::id);
     for (Layer layer : view.layers()) {
-      Layer common = layerOf(shared, layer.id());
+      Layer common = byId.get(layer.id());
       if (common == null || common.stamp() < layer.stamp()) {
         stretches.add(new Stretch(layer, common == null ? 0 : common.stamp()));
       }

@@ -1,7 +1,6 @@
 package org.branchgraph.core.compare;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -18,6 +17,11 @@ import org.branchgraph.core.view.View;
 final class History {
   private static final int LIMIT_DEFAULT = 100;
   private static final int LIMIT_MAX = 10_000;
+
+  /** Beyond either of these, no further replay is begun. */
+  private static final int PAGE_BYTES = 4 << 20;
+
+  private static final long PAGE_MILLIS = 3000;
 
   /** A version that changes nothing makes no revision. */
   private static final int SPARE_VERSIONS = 100;
@@ -40,18 +44,18 @@ final class History {
     List<Revision> newestFirst = new ArrayList<>();
     long before = request.getBefore() == 0 ? Long.MAX_VALUE : request.getBefore();
     boolean cut = false;
+    Deadline enough = deadline.halfWithin(PAGE_MILLIS);
     while (before > 1 && newestFirst.size() <= limit && !cut) {
-      if (deadline.passed()) {
-        throw UNAVAILABLE.because("timed out reading the history; ask for fewer revisions");
-      }
       Replay replay = new Replay(gateway, request.getId(), before, limit + SPARE_VERSIONS);
       newestFirst.addAll(replay.run(view, deadline));
       before = replay.reached();
       cut =
           replay.isCut()
               || (before > 1
-                  && newestFirst.stream().mapToLong(Revision::getSerializedSize).sum()
-                      > Replay.REVISIONS_BYTES);
+                  && !newestFirst.isEmpty()
+                  && (enough.passed()
+                      || newestFirst.stream().mapToLong(Revision::getSerializedSize).sum()
+                          > PAGE_BYTES));
     }
     Revisions page =
         Revisions.newBuilder()

@@ -32,6 +32,7 @@ final class PropTable {
   private static final int IDS_MAX = 10_000;
   private static final int ROWS_PER_PAGE = 20_000;
   private static final int PAGE_BYTES = 8 << 20;
+  private static final long PAGE_MILLIS = 3000;
   private static final int BRANCHES_AT_ONCE = 64;
   private static final long READ_BYTES_MAX = 64 << 20;
   private static final int PROP_OVERHEAD_BYTES = 130;
@@ -58,6 +59,7 @@ final class PropTable {
     TablePage.Builder page = TablePage.newBuilder();
     long bytes = 0;
     int done = 0;
+    Deadline enough = deadline.halfWithin(PAGE_MILLIS);
     for (List<NamedSnapshot> some :
         Lists.partition(snapshots.latest(branches, deadline), BRANCHES_AT_ONCE)) {
       for (List<TableRow> rows : read(some, request, deadline)) {
@@ -66,6 +68,9 @@ final class PropTable {
         if (++done < left.size() && (done == branches.size() || bytes >= PAGE_BYTES)) {
           return page.setCursor(left.get(done - 1).getName()).build();
         }
+      }
+      if (done < left.size() && enough.passed()) {
+        return page.setCursor(left.get(done - 1).getName()).build();
       }
     }
     return page.build();
@@ -84,6 +89,7 @@ final class PropTable {
                   branches,
                   BRANCHES_AT_ONCE,
                   each -> {
+                    deadline.giveWay("reading the table");
                     try (Account reads = gateway.heap().open()) {
                       View view = Snapshots.view(catalog, each.getSnapshot());
                       return rows(

@@ -1,13 +1,11 @@
 package org.branchgraph.core.compare;
 
 import static java.util.Objects.requireNonNullElse;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +25,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ScanSpec;
@@ -40,8 +39,12 @@ import org.jspecify.annotations.Nullable;
  * itself. It reads only so many of each record, since a busy entity may have millions.
  */
 final class Replay {
-  static final int REVISIONS_BYTES = 16 << 20;
-  private static final int VERSIONS_BYTES_MAX = 96 << 20;
+  private static final int REVISIONS_BYTES = 16 << 20;
+  private static final String DOING = "reading the history";
+  private static final int RECORD_BYTES = 4 << 20;
+
+  /** Each commit costs a decoding of the whole entity. This bounds their sum in one layer. */
+  private static final int STATES_BYTES = 32 << 20;
 
   private final Gateway gateway;
   private final Retained retained;
@@ -52,12 +55,9 @@ final class Replay {
   private final Deque<Revision> newestFirst = new ArrayDeque<>();
   private @Nullable EntityState state;
   private long reached;
-  private long versionsBytes;
+  private long liveBytes;
   private long revisionsBytes;
   private boolean cut;
-
-  /** One layer's versions by stamp. Below the floor, some may have been left unread. */
-  private record Versions(NavigableMap<Long, List<Version>> byStamp, long floor) {}
 
   Replay(Gateway gateway, String id, long before, int versionsMax) {
     this.gateway = gateway;
@@ -70,7 +70,7 @@ final class Replay {
   /** Returns the newest revisions first, and at most as many as it reads of one record. */
   List<Revision> run(View view, Deadline deadline) {
     for (Layer layer : view.layers().reversed()) {
-      replay(layer, read(layer, deadline));
+      replay(layer, read(layer, deadline), deadline);
     }
     return List.copyOf(newestFirst);
   }
@@ -85,33 +85,65 @@ final class Replay {
     return cut;
   }
 
-  private Versions read(Layer layer, Deadline deadline) {
-    NavigableMap<Long, List<Version>> byStamp = new TreeMap<>();
-    Multiset<ByteString> counts = HashMultiset.create();
-    long floor = 0;
+  private NewestCommits read(Layer layer, Deadline deadline) {
+    NewestCommits commits = new NewestCommits(versionsMax);
     Branch branch = Snapshots.branch(gateway.catalog().view(), layer.id());
     for (Span span = Entities.body(id); span != null; ) {
-      ScanSpec.Builder spec = layer.spec(versionsMax, false);
-      spec.setStamp(Math.min(layer.stamp(), before - 1));
-      Page page = Delta.history(gateway, spec, span, deadline);
-      versionsBytes += page.getRecords().size();
-      if (versionsBytes > VERSIONS_BYTES_MAX) {
-        throw INVALID_ARGUMENT.because(
-            "the history of '%s' is too large: the limit is 96 MiB of versions".formatted(id));
-      }
-      for (Version version : Pages.versions(page)) {
-        long stamp = firstReadable(branch, version.getStamp());
-        // The page has a record's newest version first, and that must be replayed last.
-        if (stamp < before) {
-          byStamp.computeIfAbsent(stamp, unused -> new ArrayList<>()).addFirst(version);
-        }
-        if (counts.add(version.getKey(), 1) + 1 == versionsMax) {
-          floor = Math.max(floor, stamp);
-        }
+      Page page = page(layer, Math.min(layer.stamp(), before - 1), span, deadline);
+      for (Collection<Version> record :
+          Multimaps.index(Pages.versions(page), Version::getKey).asMap().values()) {
+        take(layer, branch, List.copyOf(record), commits, deadline);
       }
       span = Spans.after(span, page);
+      deadline.account().cover(Pages.COPIES * (liveBytes + commits.bytes()), deadline);
     }
-    return new Versions(byStamp, floor);
+    commits.keepAtMost(Math.max(2, STATES_BYTES / (1 + liveBytes + commits.bytes())));
+    return commits;
+  }
+
+  private Page page(Layer layer, long stamp, Span span, Deadline deadline) {
+    deadline.giveWay(DOING);
+    ScanSpec.Builder spec = layer.spec(versionsMax, false).setHistoryBytes(RECORD_BYTES);
+    return Delta.history(gateway, spec.setStamp(stamp), span, deadline);
+  }
+
+  /**
+   * Takes one record's versions, newest first. If the shard may have left older ones out, the last
+   * is the floor. On a copy many can count as one commit, so it reads on until it has two.
+   */
+  private void take(
+      Layer layer, Branch branch, List<Version> first, NewestCommits commits, Deadline deadline) {
+    long newest = 0;
+    for (List<Version> versions = first; ; ) {
+      long stamp = 0;
+      for (Version version : versions) {
+        stamp = firstReadable(branch, version.getStamp());
+        if (stamp < before) {
+          newest = Math.max(newest, stamp);
+          commits.add(stamp, copyOf(version));
+        }
+      }
+      if (!mayBeCut(versions)) {
+        return;
+      } else if (stamp < newest) {
+        commits.foldUpTo(stamp);
+        return;
+      }
+      Version last = versions.getLast();
+      versions =
+          Pages.versions(page(layer, last.getStamp() - 1, Spans.of(last.getKey()), deadline));
+    }
+  }
+
+  private boolean mayBeCut(List<Version> versions) {
+    return versions.size() >= versionsMax
+        || (versions.size() > 1
+            && versions.stream().mapToLong(NewestCommits::weight).sum() >= RECORD_BYTES);
+  }
+
+  /** A slice would keep its whole page alive. */
+  private static Version copyOf(Version version) {
+    return Protos.parse(Version.parser(), version.toByteString());
   }
 
   /** A copy has its source's stamps, but is whole only at those that a sync or backup brought. */
@@ -128,26 +160,39 @@ final class Replay {
     return whole.filter(each -> each >= stamp).min().orElse(stamp);
   }
 
-  private void replay(Layer layer, Versions versions) {
+  private void replay(Layer layer, NewestCommits commits, Deadline deadline) {
     CatalogView catalog = gateway.catalog().view();
     Branch branch = Snapshots.branch(catalog, layer.id());
     long afterLast = before <= layer.stamp() ? before : Long.MAX_VALUE;
-    for (Map.Entry<Long, List<Version>> commit : versions.byStamp().entrySet()) {
-      for (Version version : commit.getValue()) {
-        live.compute(version.getKey(), (key, old) -> version.hasValue() ? version : null);
-      }
+    NavigableMap<Long, Collection<Version>> byStamp = commits.byStamp();
+    for (Map.Entry<Long, Collection<Version>> commit : byStamp.entrySet()) {
+      commit.getValue().forEach(this::apply);
       long stamp = commit.getKey();
-      long next = requireNonNullElse(versions.byStamp().higherKey(stamp), afterLast);
-      if (stamp >= versions.floor() && wasSpared(catalog, branch, stamp, next)) {
+      long next = requireNonNullElse(byStamp.higherKey(stamp), afterLast);
+      if (wasSpared(catalog, branch, stamp, next)) {
+        deadline.giveWay(DOING);
+        // Neighbouring revisions share a state.
+        deadline
+            .account()
+            .cover(
+                Pages.DECODED_GROWTH * (liveBytes + revisionsBytes / 2) + commits.bytes(),
+                deadline);
         note(branch, stamp);
       }
-      if (stamp == versions.floor()) {
+      if (stamp == commits.floor()) {
         newestFirst.clear();
         revisionsBytes = 0;
         cut = false;
         reached = next;
       }
     }
+  }
+
+  private void apply(Version version) {
+    Version old =
+        version.hasValue() ? live.put(version.getKey(), version) : live.remove(version.getKey());
+    liveBytes += version.hasValue() ? NewestCommits.weight(version) : 0;
+    liveBytes -= old == null ? 0 : NewestCommits.weight(old);
   }
 
   /** Where pruning may have been, what is left need not be a state that ever was. */

@@ -35,10 +35,18 @@ public final class Retained {
   }
 
   public boolean holds(Branch branch, long stamp) {
-    if (branch.getParent() != 0 && stamp <= branch.getForkedAt()) {
-      Branch parent = catalog.branch(branch.getParent());
-      return parent != null && (stamp == branch.getForkedAt() || holds(parent, stamp));
+    Branch owner = branch;
+    while (owner.getParent() != 0 && stamp <= owner.getForkedAt()) {
+      Branch parent = catalog.branch(owner.getParent());
+      if (parent == null || stamp == owner.getForkedAt()) {
+        return parent != null;
+      }
+      owner = parent;
     }
+    return holdsOwn(owner, stamp);
+  }
+
+  private boolean holdsOwn(Branch branch, long stamp) {
     boolean recent =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
@@ -84,10 +92,13 @@ public final class Retained {
 
   private static Map<Integer, NavigableSet<Long>> findForkPoints(CatalogView catalog) {
     Map<Integer, NavigableSet<Long>> points = new HashMap<>();
-    for (Branch branch : catalog.branches().toList()) {
-      if (branch.getDeletedAt() == 0 && branch.getParent() != 0) {
-        for (Layer layer : Snapshots.inherited(catalog, branch).layers()) {
-          points.computeIfAbsent(layer.id(), id -> new TreeSet<>()).add(layer.stamp());
+    Set<Integer> visited = new HashSet<>();
+    for (Branch heir : catalog.branches().filter(each -> each.getDeletedAt() == 0).toList()) {
+      for (Branch branch = heir; visited.add(branch.getId()); ) {
+        Layer origin = Snapshots.origin(catalog, branch);
+        if (origin != null) {
+          points.computeIfAbsent(origin.id(), id -> new TreeSet<>()).add(origin.stamp());
+          branch = Snapshots.branch(catalog, origin.id());
         }
       }
     }

@@ -3,7 +3,10 @@ package org.branchgraph.core.compare;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Snapshot;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the snapshots that long jobs read, and makes sure that they stay whole while read. */
 public final class Snapshots {
   private static final int PATTERNS_MAX = 100_000;
+
+  /** Whole lists would add up to the square of a chain's length. */
+  private static final int ANCESTORS_REPEATED_MAX = 16;
 
   private final Gateway gateway;
   private @Nullable Retained retained;
@@ -63,6 +69,25 @@ public final class Snapshots {
     return branch.getParent() == 0 ? Delta.NOTHING : view(catalog, branch, branch.getForkedAt());
   }
 
+  /** The first layer of {@link #inherited}, which costs no walk down the rest. */
+  public static @Nullable Layer origin(CatalogView catalog, Branch branch) {
+    return firstBelow(catalog, branch, branch.getForkedAt());
+  }
+
+  private static @Nullable Layer firstBelow(CatalogView catalog, Branch branch, long stamp) {
+    long seen = stamp;
+    for (Branch child = branch; child.getParent() != 0; ) {
+      Branch parent = branch(catalog, child.getParent());
+      Layer layer = View.below(child, parent, seen, true);
+      if (!layer.isUnborn()) {
+        return layer;
+      }
+      seen = layer.stamp();
+      child = parent;
+    }
+    return null;
+  }
+
   public static Snapshot of(int branch, long stamp) {
     return Snapshot.newBuilder().setBranch(branch).setStamp(stamp).build();
   }
@@ -100,7 +125,11 @@ public final class Snapshots {
 
   /** At a stamp that a user gave. */
   public List<NamedSnapshot> at(List<Branch> branches, long stamp, Deadline deadline) {
-    branches.forEach(branch -> gateway.views().at(branch, stamp, deadline));
+    for (Branch branch : branches) {
+      // Each walks down all its ancestors.
+      deadline.giveWay("looking up the branches");
+      gateway.views().at(branch, stamp, deadline);
+    }
     return branches.stream().map(branch -> named(branch, stamp)).toList();
   }
 
@@ -153,14 +182,33 @@ public final class Snapshots {
     return null;
   }
 
-  private NamedSnapshot named(Branch branch, long stamp) {
-    NamedSnapshot.Builder named =
-        NamedSnapshot.newBuilder().setName(branch.getName()).setSnapshot(of(branch.getId(), stamp));
-    for (Layer layer : view(gateway.catalog().view(), branch, stamp).layers()) {
-      if (layer.id() != branch.getId()) {
-        named.addAncestors(of(layer.id(), layer.stamp()));
+  /** Fills in the snapshots' ancestors. A long list ends at one that an earlier list has. */
+  List<NamedSnapshot> withAncestors(List<NamedSnapshot> snapshots) {
+    CatalogView catalog = gateway.catalog().view();
+    Set<Snapshot> listed = new HashSet<>();
+    List<NamedSnapshot> filled = new ArrayList<>();
+    for (NamedSnapshot each : snapshots) {
+      NamedSnapshot.Builder named = each.toBuilder();
+      for (Snapshot last = each.getSnapshot(); ; ) {
+        Layer next = firstBelow(catalog, branch(catalog, last.getBranch()), last.getStamp());
+        if (next == null) {
+          break;
+        }
+        last = of(next.id(), next.stamp());
+        named.addAncestors(last);
+        if (!listed.add(last) && named.getAncestorsCount() >= ANCESTORS_REPEATED_MAX) {
+          break;
+        }
       }
+      filled.add(named.build());
     }
-    return named.build();
+    return filled;
+  }
+
+  private static NamedSnapshot named(Branch branch, long stamp) {
+    return NamedSnapshot.newBuilder()
+        .setName(branch.getName())
+        .setSnapshot(of(branch.getId(), stamp))
+        .build();
   }
 }

@@ -49,6 +49,14 @@ public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account
         : this;
   }
 
+  /** Lets the lane's other work run, and ends work whose caller no longer waits for it. */
+  public void giveWay(String doing) {
+    lane.sleep(0);
+    if (passed() || abandoned.getAsBoolean()) {
+      throw Failure.Kind.UNAVAILABLE.because("timed out " + doing + "; allow a longer timeout");
+    }
+  }
+
   /** Pauses before another try, longer for later ones; throws the cause if time has run out. */
   public void backOff(int tries, Failure cause) {
     long longest = Math.min(LONGEST_PAUSE_MILLIS, 1L << Math.min(tries, 10));

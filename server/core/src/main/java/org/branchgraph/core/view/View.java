@@ -27,16 +27,20 @@ public record View(List<Layer> layers) {
       }
       long above = layers.getLast().stamp();
       kept |= above >= child.getForkedAt();
-      long at = Math.min(above, child.getForkedAt());
-      // A fork or a pin outlasts its stamp's place among a mirror's published ones.
-      boolean held = at == child.getForkedAt() || (kept && at > parent.getForkedAt());
-      layers.add(
-          parent.getMirror() && held
-              ? new Layer(parent.getId(), at, child.getSettledAt(), true)
-              : layer(parent, at, kept));
+      layers.add(below(child, parent, above, kept));
       child = parent;
     }
     return new View(layers);
+  }
+
+  /** The parent's layer, as the child sees it at a stamp. */
+  public static Layer below(Branch child, Branch parent, long stamp, boolean pinned) {
+    if (stamp < child.getForkedAt()) {
+      return layer(parent, stamp, pinned);
+    }
+    return parent.getMirror()
+        ? new Layer(parent.getId(), child.getForkedAt(), child.getSettledAt(), true)
+        : layer(parent, child.getForkedAt(), true);
   }
 
   /** The branch's own layer at a stamp. */

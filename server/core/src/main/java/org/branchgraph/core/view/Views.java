@@ -160,11 +160,16 @@ public final class Views {
 
   /** A restore brings only the pinned stamps of the past, and a fork's past is its parent's. */
   private static boolean isLostInRestore(CatalogView catalog, Branch branch, long stamp) {
-    Branch parent = stamp < branch.getForkedAt() ? catalog.branch(branch.getParent()) : null;
-    return (stamp < branch.getRestoredAt()
-            || (parent != null && isLostInRestore(catalog, parent, stamp)))
-        && stamp != branch.getForkedAt()
-        && !Pins.hold(catalog, branch.getId(), stamp);
+    Branch each = branch;
+    while (each != null
+        && stamp != each.getForkedAt()
+        && !Pins.hold(catalog, each.getId(), stamp)) {
+      if (stamp < each.getRestoredAt()) {
+        return true;
+      }
+      each = stamp < each.getForkedAt() ? catalog.branch(each.getParent()) : null;
+    }
+    return false;
   }
 
   /**

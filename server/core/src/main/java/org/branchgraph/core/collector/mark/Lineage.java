@@ -31,10 +31,10 @@ final class Lineage {
       Branch branch = isSwept(heir) && counts.test(heir.getId()) ? heir : null;
       while (branch != null && !branches.containsKey(branch.getId())) {
         // A fork of a time before its parent began inherits nothing from that parent.
-        List<Layer> inherited = Snapshots.inherited(catalog, branch).layers();
+        Layer origin = Snapshots.origin(catalog, branch);
         Branch placed =
             branch.toBuilder()
-                .setParent(inherited.isEmpty() ? 0 : inherited.getFirst().id())
+                .setParent(origin == null ? 0 : origin.id())
                 .setDeletedAt(counts.test(branch.getId()) ? branch.getDeletedAt() : 1)
                 .build();
         branches.put(placed.getId(), placed);
