@@ -40,6 +40,12 @@ _CHANNEL_OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
+    # gRPC's own pings need no interpreter, so they keep transactions open while compiled code holds
+    # its lock. Whether a node is lost is still decided here.
+    ("grpc.keepalive_time_ms", 15_000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.keepalive_timeout_ms", 86_400_000),
+    ("grpc.http2.ping_timeout_ms", 86_400_000),
 ]
 
 
@@ -125,7 +131,7 @@ class Session:
         self._channel = _open_channel(address, cluster.config)
         self._stream = self._channel.stream_stream(
             "/branchgraph.v1.Transactions/Session", response_deserializer=Replies.FromString
-        )(self._batches(), metadata=self._headers)
+        )(self._batches(), metadata=[*self._headers, ("branchgraph-pings", "1")])
         self._reader = threading.Thread(target=self._read, name="branchgraph-session", daemon=True)
         self._reader.start()
 
@@ -285,10 +291,13 @@ class Session:
     def _batches(self) -> Iterator[bytes]:
         """Runs on gRPC's sender thread. Serialized batches merge by concatenation."""
         while True:
+            began = monotonic()
             try:
                 first = self._outbox.get(timeout=_PING_WHEN_IDLE)
             except Empty:
-                self._check_alive()
+                # If this thread was held up, so was the reader, which may have an answer waiting.
+                if monotonic() - began < 2 * _PING_WHEN_IDLE:
+                    self._check_alive()
                 self._pinged_at = self._pinged_at or monotonic()
                 first = _PING, False
             if first is None:

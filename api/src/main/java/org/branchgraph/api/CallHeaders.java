@@ -10,6 +10,12 @@ public final class CallHeaders {
   /** The lane that is to serve a session, counted from 1. */
   public static final Metadata.Key<String> LANE = key("branchgraph-lane");
 
+  /**
+   * With any value: the client pings its connection for as long as it lives, so whatever arrives
+   * there renews the session's transactions.
+   */
+  public static final Metadata.Key<String> PINGS = key("branchgraph-pings");
+
   /** In the trailers: the name of an {@link ErrorCode}. */
   public static final Metadata.Key<String> ERROR = key("branchgraph-error");
 

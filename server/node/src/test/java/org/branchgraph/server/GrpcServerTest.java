@@ -576,6 +576,9 @@ class GrpcServerTest {
         }
 
         @Override
+        public void renew() {}
+
+        @Override
         public void close() {
           accounts.forEach(Account::close);
           streamClosed.release();

@@ -56,6 +56,11 @@ final class Entrance implements Frontend {
     }
 
     @Override
+    public void renew() {
+      session.renew();
+    }
+
+    @Override
     public void close() {
       visits.remove(this);
       session.close();

@@ -37,6 +37,9 @@ public interface Frontend {
     /** The task runs once all of them have started: a busy lane keeps new transactions waiting. */
     void receive(Requests requests, Runnable started);
 
+    /** The client has given another sign of life than a batch. */
+    void renew();
+
     void close();
   }
 }

@@ -104,6 +104,11 @@ public final class Session {
     line.whenStarted(started);
   }
 
+  /** Keeps its transactions open as an empty batch does, and sends nothing. */
+  public void renew() {
+    heardNanos = lane.nanos();
+  }
+
   /** Rolls back what is open. Commits that have been sent go on. */
   public void close() {
     closed = true;

@@ -6,7 +6,6 @@ import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.transport.Descriptors;
 import org.branchgraph.transport.Lobby;
 import org.jspecify.annotations.Nullable;
@@ -108,11 +108,12 @@ final class Connections {
   }
 
   /** Thread-safe. */
-  final class Connection extends ChannelHandlerAdapter {
+  final class Connection extends ChannelInboundHandlerAdapter {
     private final Ends ends;
     private @Nullable ChannelHandlerContext waiting;
     private volatile boolean admitted;
     private int sessions;
+    private final AtomicLong reads = new AtomicLong();
 
     private Connection(Ends ends) {
       this.ends = ends;
@@ -121,6 +122,17 @@ final class Connections {
     /** Returns how many it has begun before. */
     synchronized int countSession() {
       return sessions++;
+    }
+
+    /** Changes whenever bytes arrive, also those that gRPC shows to no call. */
+    long reads() {
+      return reads.get();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object read) {
+      reads.incrementAndGet();
+      context.fireChannelRead(read);
     }
 
     /** Call it when a token has proved good. */

@@ -3,6 +3,7 @@ package org.branchgraph.server.front;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import org.branchgraph.api.CallHeaders;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
@@ -18,7 +19,11 @@ final class SessionCall extends LaneCall<Requests, ReplyBatch> {
   private static final int WAITING_BYTES_MAX = 256 << 10;
   private static final int UNSENT_BYTES_MAX = 4 << 20;
 
+  private static final long RENEWAL_MILLIS = 10_000;
+
   private final Metrics.Session meter;
+  private final Connections.Connection connection;
+  private final boolean pings;
 
   private final Outflow.Queue unsent = Outflow.currentQueue();
   private Frontend.@Nullable Stream stream;
@@ -32,6 +37,8 @@ final class SessionCall extends LaneCall<Requests, ReplyBatch> {
       Frontend frontend,
       Metrics metrics) {
     super(call, headers, connection, frontend);
+    this.connection = connection;
+    pings = headers.containsKey(CallHeaders.PINGS);
     this.meter = metrics.openSession();
     call.setOnReadyThreshold(Outflow.SLACK_BYTES);
   }
@@ -46,10 +53,28 @@ final class SessionCall extends LaneCall<Requests, ReplyBatch> {
             opened.close();
           } else {
             stream = opened;
+            if (pings) {
+              renewWhileHeard(connection.reads());
+            }
             readOn();
           }
         });
     return this;
+  }
+
+  /** A client's library can ping while the program that would send a batch is held up. */
+  private void renewWhileHeard(long readsBefore) {
+    lane.schedule(
+        RENEWAL_MILLIS,
+        () -> {
+          long reads = connection.reads();
+          if (stream != null) {
+            if (reads != readsBefore) {
+              stream.renew();
+            }
+            renewWhileHeard(reads);
+          }
+        });
   }
 
   @Override
