@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * nothing that other threads share. Not thread-safe.
  */
 public final class Account implements AutoCloseable {
-  /** For the cluster's own jobs, which size their own pages and run a few at a time. */
-  public static final Account UNMETERED = new Account(new HeapBudget(0), null);
+  /** For the cluster's own small reads, which run a few at a time. */
+  public static final Account UNMETERED = new Account(new HeapBudget(0), null, true);
 
   private static final long STEP_BYTES = 8 << 10;
+  private static final long CLAIM_MILLIS = 30_000;
 
   /** So much of a request is paid for by the first step of its transaction. */
   private static final long PREPAID_BYTES = 4 << 10;
@@ -27,20 +28,22 @@ public final class Account implements AutoCloseable {
 
   private final HeapBudget budget;
   private final @Nullable Account transaction;
+  private final boolean mayWait;
   private long used;
   private long drawn;
   private long kept;
   private long covered;
   private boolean closed;
 
-  Account(HeapBudget budget, @Nullable Account transaction) {
+  Account(HeapBudget budget, @Nullable Account transaction, boolean mayWait) {
+    this.mayWait = mayWait;
     this.budget = budget;
     this.transaction = transaction;
   }
 
   /** The account for one request, or one part, of the transaction whose account this is. */
   public Account forRequest() {
-    return isMetered() ? new Account(budget, this) : this;
+    return isMetered() ? new Account(budget, this, mayWait) : this;
   }
 
   public boolean isMetered() {
@@ -70,7 +73,8 @@ public final class Account implements AutoCloseable {
     }
     long more = lacking(bytes);
     requirePossible(more);
-    boolean granted = more == 0 || budget.tryDraw(more, drawn + more) || await(more, patience);
+    boolean granted =
+        more == 0 || budget.tryDraw(more, drawn + more) || (mayWait && await(more, patience));
     return granted && note(bytes, more);
   }
 
@@ -100,6 +104,21 @@ public final class Account implements AutoCloseable {
     long more = lacking(bytes);
     budget.add(more);
     note(bytes, more);
+  }
+
+  /**
+   * For a job that learns its size only as it grows, and must not starve. It counts so many bytes
+   * in all at once, so that clients' work makes room, and then waits until that has.
+   */
+  public void claim(long bytes, Lane lane) {
+    if (closed || bytes <= used) {
+      return;
+    }
+    add(bytes - used);
+    Deadline patience = lane.deadline(CLAIM_MILLIS);
+    for (int tries = 0; budget.isOver() && !closed; tries++) {
+      patience.backOff(tries, budget.shortage());
+    }
   }
 
   /** For what is used and dropped again, such as pages: only the largest need so far is held. */

@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a node's heap that clients' work may fill. Each piece of work draws on it through an
- * {@link Account}. Thread-safe.
+ * The part of a node's heap that clients' work and long jobs may fill. Each piece of work draws on
+ * it through an {@link Account}. Thread-safe.
  *
  * <p>An account may grow only if it leaves free a multiple of its own size, so the large ones stop
  * at a quarter of the heap and small ones always find room. Those that have stopped wait in line.
@@ -69,7 +69,12 @@ public final class HeapBudget {
   }
 
   public Account open() {
-    return new Account(this, null);
+    return new Account(this, null, true);
+  }
+
+  /** For work that can be left out: it is refused at once where another would wait in line. */
+  public Account openForExtras() {
+    return new Account(this, null, false);
   }
 
   /** The reclaimer is run, on any thread, whenever work is refused for lack of memory. */

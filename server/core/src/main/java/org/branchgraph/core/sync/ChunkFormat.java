@@ -41,6 +41,8 @@ final class ChunkFormat {
   private static final byte FORMAT = 3;
 
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int CARGO_COPIES = 6;
+  private static final int BYTES_PER_RECORD = 400;
 
   /** Room for the largest record that a transaction can write. */
   private static final int CARGO_BYTES_MAX = Limits.TRANSACTION_BYTES_MAX + (16 << 20);
@@ -90,6 +92,11 @@ final class ChunkFormat {
     } catch (InvalidProtocolBufferException | ZstdException | Failure e) {
       throw damaged(label, e.getMessage());
     }
+  }
+
+  /** About what it takes of the heap to pack or to store such a cargo. */
+  static long weight(long cargoBytes, long records) {
+    return CARGO_COPIES * cargoBytes + BYTES_PER_RECORD * records;
   }
 
   /** The size of the cargo once unpacked. */

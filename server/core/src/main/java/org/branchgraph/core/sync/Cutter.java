@@ -100,6 +100,8 @@ final class Cutter {
     Trails taken = fill(withoutLocal(found.list()), within, recordsMax, piece);
     List<Version> records = new ArrayList<>();
     taken.list().forEach(trail -> records.addAll(trail.versions()));
+    long bytes = records.stream().mapToLong(Cutter::cargoBytes).sum();
+    deadline.account().cover(ChunkFormat.weight(bytes, records.size()), deadline);
     addContent(records, found.list(), deadline);
     records.replaceAll(this::withGlobalName);
     records.stream()
@@ -155,7 +157,7 @@ final class Cutter {
           }
           versions.add(version);
           records++;
-          bytes += version.getSerializedSize() + (content ? contentBytes(version) : 0);
+          bytes += cargoBytes(version);
         }
       }
     }
@@ -379,6 +381,11 @@ final class Cutter {
                 i, stored.getFirst().toBuilder().setStamp(records.get(i).getStamp()).build());
           }
         });
+  }
+
+  private static int cargoBytes(Version version) {
+    boolean content = Keys.part(version.getKey()) == Part.CONTENT;
+    return version.getSerializedSize() + (content ? contentBytes(version) : 0);
   }
 
   private static int contentBytes(Version version) {

@@ -22,6 +22,7 @@ import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
@@ -152,14 +153,17 @@ final class Inbox {
       requireUnneeded(arrival);
       return Optional.empty();
     }
-    Cargo cargo =
-        gateway.lane().offload(() -> ChunkFormat.unpack(parcel.chunk(), parcel.label())).await();
-    ChunkReceipt receipt =
-        writable
-            ? new RunWriter(gateway, lookups, arrival.catalog(), delivery)
-                .write(span, cargo, deadline)
-            : spool(delivery, parcel, deadline);
-    return Optional.of(new Stored(arrival, receipt));
+    try (Account account = gateway.heap().open()) {
+      Chunk chunk = parcel.chunk();
+      account.take(ChunkFormat.weight(ChunkFormat.cargoBytes(chunk), chunk.getRecords()), deadline);
+      Cargo cargo = gateway.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
+      ChunkReceipt receipt =
+          writable
+              ? new RunWriter(gateway, lookups, arrival.catalog(), delivery)
+                  .write(span, cargo, deadline)
+              : spool(delivery, parcel, deadline);
+      return Optional.of(new Stored(arrival, receipt));
+    }
   }
 
   private ChunkReceipt spool(Delivery delivery, Parcel parcel, Deadline deadline) {

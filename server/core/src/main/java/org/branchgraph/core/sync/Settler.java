@@ -18,6 +18,7 @@ import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -240,11 +241,13 @@ final class Settler {
     List<Optional<Inbox.Stored>> stored = new ArrayList<>();
     while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {
       Span span = missing.removeLast();
-      Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline);
-      ChunkReceipt receipt = writer.write(cut.span(), cut.cargo(), deadline);
-      stored.add(Optional.of(new Inbox.Stored(arrival, receipt)));
-      if (!cut.span().equals(span)) {
-        missing.add(Spans.between(cut.span().getTo(), span.getTo()));
+      try (Account account = gateway.heap().open()) {
+        Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline.chargedTo(account));
+        ChunkReceipt receipt = writer.write(cut.span(), cut.cargo(), deadline);
+        stored.add(Optional.of(new Inbox.Stored(arrival, receipt)));
+        if (!cut.span().equals(span)) {
+          missing.add(Spans.between(cut.span().getTo(), span.getTo()));
+        }
       }
     }
     inbox.receive(stored, deadline);

@@ -32,8 +32,10 @@ import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
@@ -214,12 +216,17 @@ final class Source {
     for (int done = 0; done < pieces.size(); done = reply.getChunksCount()) {
       long fitting = (long) done * CARGO_BYTES_AT_ONCE / (cargoBytes + 1);
       int width = Math.clamp(fitting, PIECES_AT_ONCE_MIN, PIECES_AT_ONCE_MAX);
-      for (Packed packed :
-          Parallel.map(
-              gateway.lane(),
-              pieces.subList(done, Math.min(pieces.size(), done + width)),
-              width,
-              each -> cut(catalog, lookups, each, records, deadline))) {
+      List<CutRequest.Piece> wave = pieces.subList(done, Math.min(pieces.size(), done + width));
+      List<Packed> fitted = cutWhatFits(catalog, lookups, wave, records, deadline);
+      if (fitted.isEmpty() && done == 0) {
+        try (Account account = gateway.heap().open()) {
+          Deadline paid = deadline.chargedTo(account);
+          return reply
+              .addChunks(cut(catalog, lookups, wave.getFirst(), records, paid).chunk())
+              .build();
+        }
+      }
+      for (Packed packed : fitted) {
         reply.addChunks(packed.chunk());
         bytes += packed.chunk().getChunk().size();
         cargoBytes += packed.cargoBytes();
@@ -227,8 +234,36 @@ final class Source {
           return reply.build();
         }
       }
+      if (fitted.size() < wave.size()) {
+        break;
+      }
     }
     return reply.build();
+  }
+
+  /**
+   * The first pieces, up to one that fails for now. None waits for memory, since those that are
+   * done would hold theirs meanwhile.
+   */
+  private List<Packed> cutWhatFits(
+      CatalogView catalog,
+      Lookups lookups,
+      List<CutRequest.Piece> pieces,
+      int records,
+      Deadline deadline) {
+    List<Account> accounts = new ArrayList<>();
+    List<Promise<Packed>> cuts = new ArrayList<>();
+    for (CutRequest.Piece piece : pieces) {
+      accounts.add(gateway.heap().openForExtras());
+      Deadline paid = deadline.chargedTo(accounts.getLast());
+      cuts.add(gateway.lane().spawn(() -> cut(catalog, lookups, piece, records, paid)));
+    }
+    cuts.forEach(Promise::settle);
+    accounts.forEach(Account::close);
+    return cuts.stream()
+        .takeWhile(cut -> !(cut.failure() instanceof Failure failure && failure.isTransient()))
+        .map(Promise::await)
+        .toList();
   }
 
   private Packed cut(

@@ -16,6 +16,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -45,6 +46,7 @@ final class MarkShare {
   private final MarkPlan plan;
   private final int index;
   private final long bytesMax;
+  private final Account memory;
   private final CatalogView catalog;
   private final WorkerState.Builder state = WorkerState.newBuilder();
   private final Deque<Promise<Done>> sends = new ArrayDeque<>();
@@ -62,6 +64,7 @@ final class MarkShare {
     this.lane = gateway.lane();
     this.plan = plan;
     this.bytesMax = bytesMax;
+    memory = gateway.heap().open();
     index = plan.getWorkersList().indexOf(gateway.rpc().self());
     this.catalog = catalog;
     graph =
@@ -77,6 +80,7 @@ final class MarkShare {
 
   void end() {
     ended = true;
+    memory.close();
   }
 
   /** Waits a moment for the worker to fall idle. Throws whatever stopped it. */
@@ -214,6 +218,7 @@ final class MarkShare {
             });
     state.setBytes(bytes).setOverflowed(bytes > bytesMax);
     requireRunning();
+    memory.claim(bytes, lane);
   }
 
   /** Ends only when there is nothing to trace and everything sent has been taken in. */

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.graph.Keys;
@@ -31,6 +32,7 @@ final class LargeSurvey {
   private final BranchAccess branch;
   private final Advice advice;
   private final long bytesMax;
+  private final LongConsumer growth;
   private final IdTable ids = new IdTable();
   private final BitSet read = new BitSet();
   private final BitSet doomed = new BitSet();
@@ -51,7 +53,11 @@ final class LargeSurvey {
   private @Nullable String sourceLeftOut;
   private @Nullable String targetLeftOut;
 
-  LargeSurvey(BranchAccess branch, Advice advice, long bytesMax) {
+  /**
+   * @param growth is told how many bytes it takes, and may wait
+   */
+  LargeSurvey(BranchAccess branch, Advice advice, long bytesMax, LongConsumer growth) {
+    this.growth = growth;
     this.branch = branch;
     this.advice = advice;
     this.bytesMax = bytesMax;
@@ -170,13 +176,18 @@ final class LargeSurvey {
       }
     }
     ends.clear();
+    // With the room that its arrays grow into.
+    growth.accept(2 * bytes());
+  }
+
+  private long bytes() {
+    return ids.bytes()
+        + (long) ids.size() * BYTES_PER_MEMBER
+        + (long) nextLink.size() * BYTES_PER_LINK;
   }
 
   private void meet(End end) {
-    long bytes =
-        ids.bytes()
-            + (long) ids.size() * BYTES_PER_MEMBER
-            + (long) nextLink.size() * BYTES_PER_LINK;
+    long bytes = bytes();
     if (!end.isSource() && !has(end.id())) {
       if (bytes < targetBytesMax) {
         add(end.id());

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.branchgraph.core.collector.scan.Reading;
@@ -25,6 +26,7 @@ final class Survey {
 
   private final Findings findings;
   private final UnaryOperator<List<String>> unmarkedOf;
+  private final LongConsumer growth;
 
   /** Unmarked and unread. They are read first, and depth first, since they have to go first. */
   private final Deque<Candidate> upstream = new ArrayDeque<>();
@@ -32,7 +34,11 @@ final class Survey {
   private final Deque<Candidate> downstream = new ArrayDeque<>();
   private final Set<Candidate> asked = new HashSet<>();
 
-  Survey(BranchAccess branch, UnaryOperator<List<String>> unmarkedOf) {
+  /**
+   * @param growth is told how many records it has, and may wait
+   */
+  Survey(BranchAccess branch, UnaryOperator<List<String>> unmarkedOf, LongConsumer growth) {
+    this.growth = growth;
     this.findings = new Findings(branch, branch.latest());
     this.unmarkedOf = unmarkedOf;
   }
@@ -63,6 +69,7 @@ final class Survey {
       findings.read(List.copyOf(batch), recordsMax, version -> {});
       batch.removeIf(candidate -> candidate.state == State.LARGE);
       widen(batch);
+      growth.accept(findings.records());
     }
     return Component.among(findings.candidates());
   }

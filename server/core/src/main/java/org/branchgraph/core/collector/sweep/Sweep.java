@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Promise;
@@ -57,6 +58,10 @@ public final class Sweep {
   private final Terms terms;
   private final Pass.Builder pass;
   private final Flags flags;
+
+  /** As much as its largest survey has taken. */
+  private final Account memory;
+
   private boolean metEndlessCycle;
 
   /** The hashes of garbage that a round has dealt with; no later one starts from it. */
@@ -85,10 +90,17 @@ public final class Sweep {
     this.removals = removals;
     this.terms = terms;
     pass = terms.pass();
+    memory = gateway.heap().open();
     flags = new Flags(this.branch, terms.recordsMax() / 2);
   }
 
   public void run() {
+    try (memory) {
+      sweepAll();
+    }
+  }
+
+  private void sweepAll() {
     Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !surveyed.contains(hash(id)));
     while (seeds.hasNext()) {
       Survey survey = newSurvey();
@@ -135,7 +147,12 @@ public final class Sweep {
   }
 
   private Survey newSurvey() {
-    return new Survey(branch, advice::unmarkedOf);
+    return new Survey(
+        branch, advice::unmarkedOf, records -> claim(records * Terms.BYTES_PER_RECORD));
+  }
+
+  private void claim(long bytes) {
+    memory.claim(bytes, branch.lane());
   }
 
   private void passOver(String id) {
@@ -168,7 +185,7 @@ public final class Sweep {
     String landmark = null;
     int steps = 0;
     for (List<String> starts = members; !starts.isEmpty() && !metEndlessCycle; ) {
-      LargeSurvey survey = new LargeSurvey(branch, advice, terms.largeBytes());
+      LargeSurvey survey = new LargeSurvey(branch, advice, terms.largeBytes(), this::claim);
       survey.explore(starts, steps == 0);
       String next = survey.sourceLeftOut();
       if (next == null) {

@@ -1,0 +1,85 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.sync.ChunkReceipt;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Long jobs draw on the same memory as clients do. */
+class JobMemoryTest {
+  private static final SimSpec SPEC = SimSpec.of(1).withRetention(5000);
+
+  @Test
+  void cuttingChunksWaitsForMemory() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 500);
+          waitsForMemory(pair.source, () -> pair.sync(0, "main"));
+          assertThat(pair.target.digest("origin/main")).isEqualTo(pair.source.digest("main"));
+        });
+  }
+
+  @Test
+  void applyingChunksWaitsForMemory() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 500);
+          waitsForMemory(pair.target, () -> pair.sync(0, "main"));
+          assertThat(pair.target.digest("origin/main")).isEqualTo(pair.source.digest("main"));
+        });
+  }
+
+  @Test
+  void collectionWaitsForMemory() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 500);
+          waitsForMemory(pair.source, () -> pair.source.client.collect(false));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("every node holds a row of the catalog for each chunk of a run until it is whole")
+  void aRunOfManyChunksTakesFewRowsOfTheCatalog() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 500);
+          List<ByteString> chunks = pair.export(0, 2, "main").chunks();
+          pair.apply(chunks.subList(1, chunks.size()));
+          var receipts = new Table<>("chunk", ChunkReceipt.parser());
+          var catalog = pair.target.cluster.node(0).gateway().catalog().view();
+          assertThat(catalog.rows(receipts, "").size()).isLessThan(chunks.size() / 2);
+        });
+  }
+
+  /** The job must neither end while the node's memory is taken, nor keep any afterwards. */
+  private static void waitsForMemory(Site site, Runnable job) {
+    HeapBudget heap = site.cluster.node(0).gateway().heap();
+    Account others = heap.open();
+    others.add(heap.heapBytes());
+    Promise<Done> running = site.world.start(job);
+    site.world.sleep(2000);
+    assertThat(running.isDone()).isFalse();
+    others.close();
+    running.await();
+    site.world.sleep(1000);
+    assertThat(heap.heldBytes()).isZero();
+  }
+}
