@@ -148,7 +148,8 @@ class LastCopyTest {
     for (SimNode follower : List.of(laggard, holder)) {
       cluster.replication().hold(child, follower.address());
       follower.start();
-      world.sleep(20_000);
+      // The log is kept for a minute after a snapshot.
+      world.sleep(90_000);
     }
 
     leader.wipe();
