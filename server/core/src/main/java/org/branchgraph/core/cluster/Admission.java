@@ -291,8 +291,11 @@ final class Admission {
       // A retired node's address may be given to a new machine.
       row.setRetiring(row.getRetiring() && !row.getAbsent());
       row.setFirstIncarnation(row.getLastIncarnation() + 1).setAbsent(false);
-      row.clearReturned().addAllReturned(incarnationsHeld());
     }
+    row.clearReturned();
+    incarnationsHeld().stream()
+        .filter(held -> held < row.getFirstIncarnation())
+        .forEach(row::addReturned);
     return row.clearZone().clearStopped().mergeFrom(self).build();
   }
 }

@@ -20,6 +20,7 @@ final class Repairs {
         Member joiner = change.getJoining();
         if (trouble(census, joiner) != null
             || census.lacksRoom(joiner.getNode(), group)
+            || replacesReturned(census, change)
             || attendance.silentMillis(joiner.getNode()) > JOINER_SILENCE_MILLIS) {
           plan.decide(
               group,
@@ -30,6 +31,13 @@ final class Repairs {
         repair(census, plan, group);
       }
     }
+  }
+
+  /** The node keeps the member that has come back, so the joiner could never start there. */
+  private static boolean replacesReturned(Census census, Change change) {
+    Member leaving = change.getLeaving();
+    return leaving.getNode().equals(change.getJoining().getNode())
+        && !Roster.isLost(census.view, leaving);
   }
 
   private static void repair(Census census, Plan plan, Census.Group group) {
