@@ -19,7 +19,7 @@
 | Every change | Its guards fail on an old copy |
 | Ages | An old copy errs towards young, and [a gap is confirmed before it is stored](bug-short-time-to-live.md) |
 | Routes | A shard refuses what it does not hold |
-| `status`, metrics, the progress of syncs and collection | Left as they are: they must work without the catalog, and nothing is decided by them |
+| `status`, `branch usage`, metrics, the progress of syncs and collection | Left as they are: they must work without the catalog, and nothing is decided by them |
 
 **Cost.** Without the catalog, branches and tags cannot be listed, and `at=` cannot name a tag. Stamps and times still work.
 

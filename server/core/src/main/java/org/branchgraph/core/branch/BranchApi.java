@@ -26,6 +26,7 @@ import org.branchgraph.core.transaction.Gateway;
 /** The public calls on branches and tags. */
 public final class BranchApi {
   private static final int PAGE = 2000;
+  private static final long REFRESH_MILLIS = 1000;
 
   private final Gateway gateway;
   private final Catalog catalog;
@@ -76,22 +77,24 @@ public final class BranchApi {
   }
 
   private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
-    List<Branch> page = page(request, deadline);
+    List<Branch> page = page(catalog.refresh(deadline), request);
     BranchList.Builder list = BranchList.newBuilder().setCursor(cursorAfter(page));
     page.forEach(branch -> list.addBranches(describe(branch)));
     return list.build();
   }
 
   private UsageList usage(Caller caller, ListBranchesRequest request, Deadline deadline) {
-    List<Branch> page = page(request, deadline);
+    // Like `status`, it is needed most when nodes are down.
+    List<Branch> page =
+        page(catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS)), request);
     return UsageList.newBuilder()
         .addAllBranches(new Usage(gateway).of(page, deadline))
         .setCursor(cursorAfter(page))
         .build();
   }
 
-  private List<Branch> page(ListBranchesRequest request, Deadline deadline) {
-    return catalog.refresh(deadline).branchesAfter(request.getCursor()).limit(PAGE).toList();
+  private static List<Branch> page(CatalogView view, ListBranchesRequest request) {
+    return view.branchesAfter(request.getCursor()).limit(PAGE).toList();
   }
 
   private static String cursorAfter(List<Branch> page) {
