@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Table;
 
 /** The source's record of what its last backups hold, by their stamps. */

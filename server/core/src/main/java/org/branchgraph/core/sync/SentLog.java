@@ -13,6 +13,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
 
@@ -63,12 +64,7 @@ final class SentLog {
         .skip(PLANS_KEPT)
         .forEach(old -> update.remove(TABLE, old));
     update.put(TABLE, key(stamp), sending.addAllStops(stops).build());
-  }
-
-  /** The stamp of the last plan; 0 for none. */
-  static long newest(CatalogView catalog) {
-    SortedMap<String, Sending> plans = catalog.rows(TABLE, "");
-    return plans.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(plans.lastKey());
+    LostCommits.noteSent(update, stamp);
   }
 
   /** Whether a partner's copy of the branch at this stamp is known to be what this cluster has. */
