@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, unit = SECONDS)
 class TransportTest {
@@ -199,6 +200,23 @@ class TransportTest {
     a.send(b.address(), (byte) 2);
     a.losses.take();
     assertThat(a.transport.network().reaches(b.address())).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("a kernel whose accept queue is full drops dials, just as a cut does")
+  void aFrozenPeerWhoseAcceptQueueIsFullIsStillInReach() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (var frozen = new ServerSocket(0, 1, host);
+        var first = new Socket(host, frozen.getLocalPort());
+        var second = new Socket(host, frozen.getLocalPort())) {
+      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
+      String address = host.getHostAddress() + ":" + frozen.getLocalPort();
+      a.send(address, (byte) 1);
+      a.losses.take();
+
+      assertThat(a.transport.network().reaches(address)).isTrue();
+    }
   }
 
   @Test

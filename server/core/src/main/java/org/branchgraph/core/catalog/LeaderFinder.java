@@ -90,25 +90,29 @@ final class LeaderFinder {
     Promise<Done> round = new Promise<>();
     found = round;
     for (String node : candidates(mostTries > 0)) {
-      rpc.call(
+      rpc.detours()
+          .call(
               node,
               Exchange.CONTROL_SLOT,
               WHO_LEADS,
               Empty.getDefaultInstance(),
               lane.deadline(PROBE_MILLIS))
-          .onDone(reply -> heard(node, reply));
+          .onDone(reply -> heard(node, reply, mostTries > 0));
     }
     lane.schedule(pause(fewestTries), () -> round.complete(DONE));
     return round.await();
   }
 
-  private void heard(String node, Promise<CatalogLeader> reply) {
+  private void heard(String node, Promise<CatalogLeader> reply, boolean searchIsLong) {
     if (reply.failure() == null) {
       CatalogLeader said = reply.await();
       if (said.getTerm() > 0) {
         note(node, true);
       } else if (!said.getNode().isEmpty()) {
         hear(said.getNode());
+        if (!found.isDone() && searchIsLong) {
+          rpc.detours().consider(said.getNode(), node);
+        }
       }
     }
   }

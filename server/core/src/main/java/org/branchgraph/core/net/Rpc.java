@@ -59,6 +59,7 @@ public final class Rpc {
   private final IntFunction<Rpc> localEndpoints;
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Call<?>> calls = new SteadyMap<>();
+  private final Detours detours;
   private long lastCall;
 
   /** When calls are next checked for their deadlines; the maximum for never. */
@@ -71,6 +72,11 @@ public final class Rpc {
     this.localEndpoints = localEndpoints;
     // A late answer to a call made before a restart must match no new call.
     lastCall = lane.random().nextLong();
+    detours = new Detours(this);
+  }
+
+  public Detours detours() {
+    return detours;
   }
 
   public Lane lane() {
@@ -172,6 +178,10 @@ public final class Rpc {
     } catch (RuntimeException thrown) {
       return Promise.failed(Failure.of(thrown, lane));
     }
+  }
+
+  Method<?, ?> served(int method) {
+    return service(method).method();
   }
 
   private Service<?, ?> service(int method) {

@@ -12,6 +12,14 @@ public record Attempt(CommitId id, int number) {
   /** How long after it was sent a commit is admitted, and so how long refusals must be kept. */
   static final long ADMISSION_WINDOW = 300 * Stamps.SECOND;
 
+  /**
+   * Each transaction numbers its attempts from a place of its own. So if a client gives two the
+   * same id, the parts of one are not taken for the other's.
+   */
+  public static int beforeFirstOf(Claim claim) {
+    return Long.hashCode(claim.getOwner()) >>> 2;
+  }
+
   static Attempt of(CommitRequest request) {
     return new Attempt(request.getId(), request.getAttempt());
   }

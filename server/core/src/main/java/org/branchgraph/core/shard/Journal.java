@@ -1,5 +1,7 @@
 package org.branchgraph.core.shard;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -43,12 +45,12 @@ final class Journal {
   }
 
   /** The decisions of those that committed, found in one scan. */
-  Map<CommitId, Decision> outcomes(List<Refusal> asked) {
+  ListMultimap<CommitId, Decision> outcomes(List<Refusal> asked) {
     Map<Name, CommitId> wanted = new HashMap<>();
     asked.stream()
         .map(Refusal::getId)
         .forEach(id -> wanted.put(new Name(id.getClient(), id.getSequence()), id));
-    Map<CommitId, Decision> found = new HashMap<>();
+    ListMultimap<CommitId, Decision> found = ArrayListMultimap.create();
     scan(
         asked.stream().mapToLong(Refusal::getSince).min().orElseThrow(),
         record -> {

@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -254,6 +255,10 @@ final class Leader {
     } else if ((request.getParticipantsCount() > 0 || request.getOperationsCount() > 0)
         && preparedAt(Attempt.of(request)) != 0) {
       throw reused();
+    } else if (state.prepares.of(id).stream()
+        .anyMatch(
+            other -> other.getRequest().getClaim().getOwner() != request.getClaim().getOwner())) {
+      throw reused();
     }
     proposer.requireRoom();
   }
@@ -362,7 +367,10 @@ final class Leader {
       brief.setRequest(Writes.cleared(each.getRequest()));
       fate.addPrepared(brief);
     }
-    Decision committed = replica.outcomes.submit(refusal).await().get(id);
+    Decision committed =
+        replica.outcomes.submit(refusal).await().get(id).stream()
+            .max(Comparator.comparing(each -> each.getAttempt() == refusal.getAttempt()))
+            .orElse(null);
     requireLeading();
     if (committed != null) {
       fate.setCommitted(committed);

@@ -99,9 +99,8 @@ public final class Outcomes {
         continue;
       }
       Fate fate = answer.await();
-      if (fate.hasCommitted()) {
-        Decision committed = fate.getCommitted();
-        return committed.getAttempt() == attempt.number() ? committed.getStamp() : 0;
+      if (fate.getCommitted().getAttempt() == attempt.number()) {
+        return fate.getCommitted().getStamp();
       }
       long prepared = preparedAt(fate, attempt);
       if (prepared == 0) {

@@ -4,10 +4,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
@@ -46,7 +46,7 @@ public final class Replica implements StateMachine {
   final Rows rows;
   final LongConsumer tokenCheck;
   final TypeIndex types = new TypeIndex(this);
-  final Batcher<Refusal, Map<CommitId, Decision>> outcomes;
+  final Batcher<Refusal, ListMultimap<CommitId, Decision>> outcomes;
 
   private final int id;
   private final Clock clock;

@@ -108,6 +108,9 @@ public final class Router {
 
     /** A follower's word on who leads, who may be too new a member for the catalog to list. */
     @Nullable String rumour;
+
+    /** The last other node that gave that word. */
+    @Nullable String informant;
   }
 
   private final Rpc rpc;
@@ -334,7 +337,7 @@ public final class Router {
         && (method.equals(ShardCalls.GET) || method.equals(ShardCalls.SCAN))) {
       remoteReads.setOpaque(remoteReads.getPlain() + 1);
     }
-    Promise<R> reply = rpc.call(node, shard, method, request, deadline);
+    Promise<R> reply = rpc.detours().call(node, shard, method, request, deadline);
     reply.onDone(done -> note(node, route(shard), done.failure()));
     return reply;
   }
@@ -413,6 +416,9 @@ public final class Router {
             List<Promise<ReplicaStatus>> replies = probeAll(shard, route, found);
             lane.sleep(pause);
             replies.forEach(reply -> reply.endsBy(period));
+            if (!found.isDone() && route.rumour != null && route.informant != null) {
+              rpc.detours().consider(route.rumour, route.informant);
+            }
             pause = Math.min(PROBE_PERIOD_MILLIS, pause * 3 / 2);
           }
           endSearch(route, found);
@@ -438,7 +444,7 @@ public final class Router {
   private Promise<ReplicaStatus> probe(String node, int shard, Route route, Promise<Done> found) {
     StatusRequest request = StatusRequest.getDefaultInstance();
     Promise<ReplicaStatus> reply =
-        rpc.call(node, shard, ShardCalls.STATUS, request, lane.deadline(PROBE_MILLIS));
+        rpc.detours().call(node, shard, ShardCalls.STATUS, request, lane.deadline(PROBE_MILLIS));
     reply.onDone(
         done -> {
           if (done.failure() == null && heard(node, route, done.await())) {
@@ -453,6 +459,7 @@ public final class Router {
     noteAnswer(node, true);
     if (!status.getLeader().isEmpty()) {
       route.rumour = status.getLeader();
+      route.informant = node.equals(rpc.self()) ? route.informant : node;
     }
     if (status.getTerm() == 0 || status.getTerm() < route.term) {
       return false;

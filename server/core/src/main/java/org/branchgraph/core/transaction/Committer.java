@@ -70,6 +70,7 @@ final class Committer {
 
   long commit(CommitRequest.Builder whole, Caller author) {
     whole.setToken(author.token());
+    attempts = Math.max(attempts, Attempt.beforeFirstOf(whole.getClaim()));
     for (int tries = 0; ; tries++) {
       if (clock.isAgreed()) {
         whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);

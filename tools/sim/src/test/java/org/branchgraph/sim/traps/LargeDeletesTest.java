@@ -67,7 +67,8 @@ class LargeDeletesTest {
 
   /** The right shard is locked, so the commit is given up, of which the left one hears late. */
   private static void openPrepareOnTheLeft(Stage stage, String id, long millis) {
-    stage.world.lane().schedule(200, stage.delay(1, ShardCalls.DECIDE, stage.leftShard, millis));
+    stage.world.lane().schedule(millis, stage.drop(0, ShardCalls.REFUSE, stage.rightShard));
+    stage.world.lane().schedule(millis, stage.delay(1, ShardCalls.DECIDE, stage.leftShard, millis));
     SimTransaction tx =
         stage.cluster.client(stage.node(1)).withTimeout(100).branch(stage.main).weak();
     tx.create(id, "Gauge", Map.of());

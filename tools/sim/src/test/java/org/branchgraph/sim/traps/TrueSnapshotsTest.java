@@ -75,6 +75,10 @@ class TrueSnapshotsTest {
           stage.world.sleep(400_000);
           // The last step of a burial waits for something else to do.
           purge(admin, stage.main.fork("other"));
+          stage.world.await(
+              "the end of the burial",
+              60_000,
+              () -> stage.node(0).gateway().catalog().view().branch(fork.id()) == null);
 
           assertThat(codeOf(() -> open.get(stage.left))).isEqualTo(EXPIRED);
         });
@@ -95,13 +99,17 @@ class TrueSnapshotsTest {
   @Test
   @ExpectedToFail("neither the node nor its new client can see that time has passed")
   void aNewClientOfASuspendedNodeIsToldTheTrueAge() {
-    Stage.playOnce(stage -> readAfterSuspension(stage, false));
+    Stage.play(stage -> readAfterSuspension(stage, false));
   }
 
   private static void readAfterSuspension(Stage stage, boolean connectedBefore) {
     SimBranch fork = stage.main.fork("fork");
-    stage.world.sleep(5000);
     SimNode node = stage.node(2);
+    // So that it has no other client.
+    node.crash();
+    node.start();
+    stage.cluster.awaitHealthy();
+    stage.world.sleep(5000);
     SimBranch reader = stage.cluster.client(node).withTimeout(1000).branch(fork);
     if (connectedBefore) {
       reader.weak().get(stage.left);
