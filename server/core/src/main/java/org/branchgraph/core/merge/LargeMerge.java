@@ -95,6 +95,9 @@ final class LargeMerge {
       driver.change(
           (update, job) -> {
             if (!job.hasEnding() && lasting) {
+              if (noRoom != null) {
+                job.getEndingBuilder().setLackingBytes(spooledBytes.getAsLong());
+              }
               job.getEndingBuilder().setFailure(cause.kind().name()).setReason(cause.getMessage());
             }
           });

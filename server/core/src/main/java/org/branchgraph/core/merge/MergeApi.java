@@ -13,6 +13,7 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.RoomCheck;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
@@ -79,6 +80,7 @@ public final class MergeApi {
 
   private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
     Branch target = gateway.views().branch(request.getTarget(), deadline);
+    forgetPastLackOfRoom(request.getRequestId(), target, deadline);
     CatalogView catalog = gateway.catalog().view();
     Job job = Driver.jobOn(catalog, target.getId());
     boolean begun = job != null && job.getRequestId() == request.getRequestId();
@@ -102,6 +104,25 @@ public final class MergeApi {
       throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
     }
     return follow(request.getRequestId(), target.getId(), deadline.within(REPORT_MILLIS));
+  }
+
+  private void forgetPastLackOfRoom(long requestId, Branch target, Deadline deadline) {
+    CatalogView catalog = gateway.catalog().view();
+    Ending ending = Landing.endingOf(catalog, requestId);
+    if (ending != null
+        && ending.hasLackingBytes()
+        && RoomCheck.refusal(gateway.rpc(), catalog, target.getId(), ending.getLackingBytes())
+            == null) {
+      gateway
+          .catalog()
+          .change(
+              deadline,
+              update -> {
+                if (ending.equals(Landing.endingOf(update, requestId))) {
+                  update.remove(Landing.ENDINGS, Long.toHexString(requestId));
+                }
+              });
+    }
   }
 
   private static void check(MergeRequest request, Branch source, Branch target) {

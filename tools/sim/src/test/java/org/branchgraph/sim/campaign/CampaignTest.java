@@ -48,6 +48,13 @@ class CampaignTest {
   }
 
   @Test
+  void promisesHoldThoughDisksGoAwayAndComeBack() {
+    Set<Fault> faults =
+        Set.of(Fault.UNMOUNTED_DISK, Fault.SPLIT, Fault.CRASH_IN_MOVE, Fault.POWER_CUT);
+    Seeds.run(20, world -> new Campaign(world, Shapes.any(world)).play(faults, 1500));
+  }
+
+  @Test
   void theSameSeedGivesTheSameTrace() {
     Seeds.forEach(
         6,

@@ -102,11 +102,14 @@ class LargeMergeTest {
           }
           world.sleep(2000);
 
-          assertThatThrownBy(() -> merge(site, request(site, "wide", "main")))
+          MergeRequest.Builder request = request(site, "wide", "main");
+          assertThatThrownBy(() -> merge(site, request))
               .hasMessageContaining("no room for another");
 
           site.branch("main").write(tx -> tx.create("gauge", "Gauge", Map.of()));
           assertThat(site.branch("main").strong().scan()).hasSize(2);
+          site.cluster.nodes().forEach(node -> node.host().store().setRoom(Room.ENDLESS));
+          assertThat(merge(site, request).getEntities()).isEqualTo(10 * PIECE_RECORDS);
         });
   }
 
