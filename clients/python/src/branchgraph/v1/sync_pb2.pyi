@@ -219,18 +219,20 @@ class PartnerList(_message.Message):
     def __init__(self, partners: _Optional[_Iterable[_Union[PartnerList.Partner, _Mapping]]] = ...) -> None: ...
 
 class PlanRequest(_message.Message):
-    __slots__ = ["backup", "branches", "holdings", "since", "take_over"]
+    __slots__ = ["backup", "branches", "forgotten", "holdings", "since", "take_over"]
     BACKUP_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
     HOLDINGS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     TAKE_OVER_FIELD_NUMBER: _ClassVar[int]
     backup: bool
     branches: _containers.RepeatedScalarFieldContainer[str]
+    forgotten: int
     holdings: Holdings
     since: int
     take_over: bool
-    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ..., backup: bool = ..., take_over: bool = ...) -> None: ...
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ..., backup: bool = ..., take_over: bool = ..., forgotten: _Optional[int] = ...) -> None: ...
 
 class Released(_message.Message):
     __slots__ = ["pins"]
@@ -332,19 +334,21 @@ class SourceBranch(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
 
 class SyncPlan(_message.Message):
-    __slots__ = ["goals", "manifest", "waves"]
+    __slots__ = ["forgotten", "goals", "manifest", "waves"]
     class Wave(_message.Message):
         __slots__ = ["runs"]
         RUNS_FIELD_NUMBER: _ClassVar[int]
         runs: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
         def __init__(self, runs: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
+    FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
     GOALS_FIELD_NUMBER: _ClassVar[int]
     MANIFEST_FIELD_NUMBER: _ClassVar[int]
     WAVES_FIELD_NUMBER: _ClassVar[int]
+    forgotten: int
     goals: _containers.RepeatedCompositeFieldContainer[_compare_pb2.NamedSnapshot]
     manifest: Manifest
     waves: _containers.RepeatedCompositeFieldContainer[SyncPlan.Wave]
-    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ...) -> None: ...
+    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ..., forgotten: _Optional[int] = ...) -> None: ...
 
 class SyncProgress(_message.Message):
     __slots__ = ["incoming", "mirrors"]

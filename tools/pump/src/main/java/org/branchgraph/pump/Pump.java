@@ -125,7 +125,14 @@ public final class Pump {
   }
 
   private SyncPlan plan(PlanRequest.Builder request) {
-    return source.call(SyncSourceGrpc.getPlanMethod(), request.setTakeOver(takeOver).build());
+    request.setTakeOver(takeOver).setForgotten(0);
+    while (true) {
+      SyncPlan plan = source.call(SyncSourceGrpc.getPlanMethod(), request.build());
+      if (!plan.hasForgotten()) {
+        return plan;
+      }
+      request.setForgotten(plan.getForgotten());
+    }
   }
 
   /** Stops at the first wave with a run that was not published, and returns the reasons. */

@@ -13,6 +13,8 @@ public enum Figure {
   LAST_SHARD_ID,
   /** How many deleted branches have been purged. */
   PURGES,
+  /** How many times a partner has been forgotten. */
+  PARTNERS_FORGOTTEN,
   /** The catalog's version up to which {@link Receipts} may be gone. */
   RECEIPTS_DISCARDED,
   /** See {@link OldImports.Survey}. */

@@ -107,7 +107,7 @@ final class Entrance implements Frontend {
       // This node may have missed a revocation, and the call might wait until a partition heals.
       gateway.catalog().refresh(deadline);
       caller = authenticator.known(token);
-      // The steps of a sync have no ticket, and the caller may have gone on through another node.
+      // Earlier releases send no ticket, and the caller may have gone on through another node.
       if (deadline.abandoned().getAsBoolean()) {
         throw UNAVAILABLE.because("the caller left before the call began");
       }

@@ -25,6 +25,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
@@ -110,6 +111,10 @@ final class Source {
       PlanRequest request,
       List<NamedSnapshot> goals,
       MirroredMerges mirrored) {
+    long forgotten = Figure.PARTNERS_FORGOTTEN.in(update);
+    if (request.hasForgotten() && request.getForgotten() != forgotten) {
+      return SyncPlan.newBuilder().setForgotten(forgotten).build();
+    }
     CatalogView catalog = update.unguarded();
     Retained retained = new Retained(update);
     for (NamedSnapshot goal : goals) {
@@ -177,6 +182,7 @@ final class Source {
         change.make(
             update -> {
               int pins = SyncPins.releaseAll(change, update, partner);
+              Figure.PARTNERS_FORGOTTEN.set(update, Figure.PARTNERS_FORGOTTEN.in(update) + 1);
               return Receipt.newBuilder()
                   .setReply(Released.newBuilder().setPins(pins).build().toByteString());
             });

@@ -3,8 +3,12 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.DENIED;
 
+import io.grpc.MethodDescriptor;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.ForgetPartnerRequest;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Origin;
 import org.branchgraph.api.PartnerList;
@@ -17,6 +21,7 @@ import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
@@ -137,6 +142,40 @@ class SyncRightsTest {
                           lane.deadline(5000).abandonedWhen(() -> true)))
               .settle();
           assertThat(partners(pair).getPartnersList()).isEmpty();
+        });
+  }
+
+  @Test
+  void aLateCopyOfAPlanDoesNotBringBackAForgottenPartner() {
+    Pair.play(
+        1,
+        pair -> {
+          List<Runnable> copies = new ArrayList<>();
+          Remote source = pair.source.client.remote();
+          Remote echoing =
+              new Remote() {
+                @Override
+                public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+                  if (method.equals(SyncSourceGrpc.getPlanMethod())) {
+                    copies.add(() -> source.call(method, request, timeout));
+                  }
+                  return source.call(method, request, timeout);
+                }
+              };
+          Pump pump = new Pump(echoing, pair.source.workers);
+          for (int round = 0; round < 2; round++) {
+            pair.source.populate("main", round + "-", 1);
+            pump.sync(pair.target.client.remote(), "", List.of("main"), 100, moved -> {});
+            pair.assertMirrored("main");
+            var method = SyncSourceGrpc.getForgetPartnerMethod();
+            pair.source.client.call(
+                method,
+                ForgetPartnerRequest.newBuilder()
+                    .setId(partners(pair).getPartners(0).getId())
+                    .build());
+            copies.forEach(Runnable::run);
+            assertThat(partners(pair).getPartnersList()).isEmpty();
+          }
         });
   }
 
