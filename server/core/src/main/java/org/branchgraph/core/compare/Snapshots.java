@@ -183,7 +183,7 @@ public final class Snapshots {
   }
 
   /** Fills in the snapshots' ancestors. A long list ends at one that an earlier list has. */
-  List<NamedSnapshot> withAncestors(List<NamedSnapshot> snapshots) {
+  public List<NamedSnapshot> withAncestors(List<NamedSnapshot> snapshots) {
     CatalogView catalog = gateway.catalog().view();
     Set<Snapshot> listed = new HashSet<>();
     List<NamedSnapshot> filled = new ArrayList<>();

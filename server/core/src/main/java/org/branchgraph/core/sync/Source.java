@@ -72,7 +72,7 @@ final class Source {
     if (request.getTakeOver()) {
       overtakeLostStamps(request.getHoldings(), deadline);
     }
-    List<NamedSnapshot> goals = snapshots.latest(branches, deadline);
+    List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
     awaitClock(goals);
     // A fork made during the barrier should be among the stops.
     CatalogView catalog = gateway.catalog().refresh(deadline);

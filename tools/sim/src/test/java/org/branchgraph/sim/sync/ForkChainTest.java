@@ -7,6 +7,7 @@ import java.util.Map;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
@@ -47,6 +48,21 @@ class ForkChainTest {
           assertThat(digests.get(last).digest())
               .isEqualTo(site.digest(last))
               .isNotEqualTo(site.digest("main"));
+        });
+  }
+
+  @Test
+  void aBackupOfTheLastForkAloneListsAllItsAncestors() {
+    Site.play(
+        1,
+        site -> {
+          int depth = 40;
+          site.populate("main", "r", 3);
+          String last = chain(site, depth);
+          Pump.Backup backup =
+              new Pump(site.client.remote(), site.workers)
+                  .backup(List.of(last), 0, moved -> {}, (wave, chunk) -> {});
+          assertThat(backup.manifest().getBranchesCount()).isEqualTo(1 + depth);
         });
   }
 
