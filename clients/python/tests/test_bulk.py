@@ -217,6 +217,18 @@ def test_a_small_heap_takes_a_frame_of_five_columns_and_refuses_ten(tmp_path: Pa
         cluster.down()
 
 
+def test_a_small_heap_takes_and_returns_an_entity_full_of_lists(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", "--jvm-option=-Xmx512m")
+    try:
+        with cluster.connect(timeout=120) as db:
+            main = db.branch("main")
+            series = {f"q{day}": [day + 0.5] * 90_000 for day in range(15)}
+            main.run(lambda tx: tx.create("gauge", props=series, kept=True), "weak")
+            assert props(main, "gauge") == series
+    finally:
+        cluster.down()
+
+
 @pytest.mark.parametrize("seed", [random.randrange(1 << 30) for _ in range(2)])
 def test_large_frames_do_what_their_rows_would(branch: Branch, seed: int) -> None:
     """Along a chain of forks, each of which deletes and creates some of the entities."""

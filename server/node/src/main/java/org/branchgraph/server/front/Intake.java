@@ -146,6 +146,13 @@ final class Intake extends ServerStreamTracer.Factory {
       account.giveBack(dealtWith);
     }
 
+    /** For what was released, and has to wait after all. */
+    synchronized void holdAgain(long bytes) {
+      if (!closed) {
+        account.add(bytes);
+      }
+    }
+
     synchronized void close() {
       account.close();
       closed = true;

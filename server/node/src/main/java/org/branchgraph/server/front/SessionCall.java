@@ -94,19 +94,44 @@ final class SessionCall extends LaneCall<Requests, ReplyBatch> {
     }
     try {
       meter.received(requests);
-      waitingBytes += weight;
-      stream.receive(
-          requests,
-          () -> {
-            // Each request draws for itself from here on.
-            share.release(weight);
-            waitingBytes -= weight;
-            readOn();
-          });
+      new Batch(weight).handTo(stream, requests);
       batchesOwed++;
       readOn();
     } catch (RuntimeException bug) {
       fail(Failure.of(bug, lane));
+    }
+  }
+
+  /**
+   * Each request draws for itself as it starts. So the batch counts only while some of it has to
+   * wait: counted twice, a large one would crowd itself out.
+   */
+  private final class Batch {
+    private final long weight;
+    private boolean started;
+    private boolean waited;
+
+    Batch(long weight) {
+      this.weight = weight;
+    }
+
+    void handTo(Frontend.Stream open, Requests requests) {
+      share.release(weight);
+      open.receive(requests, this::allStarted);
+      if (!started) {
+        waited = true;
+        share.holdAgain(weight);
+        waitingBytes += weight;
+      }
+    }
+
+    private void allStarted() {
+      started = true;
+      if (waited) {
+        share.release(weight);
+        waitingBytes -= weight;
+        readOn();
+      }
     }
   }
 
