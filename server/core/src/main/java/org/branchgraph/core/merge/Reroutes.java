@@ -11,15 +11,19 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
@@ -30,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the imported links that the two sides have led different ways. A link's ends are part of
  * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
- * They are in dispute if a prop in conflict names their far ends, as in a river table, or if both
- * sides have replaced the same link by others of its type.
+ * They are in dispute if they follow a prop in conflict, as in a river table, or if both sides have
+ * replaced the same link by others of its type.
  */
 final class Reroutes {
   /** The keys that import gives to rows without one. */
@@ -39,8 +43,11 @@ final class Reroutes {
 
   private static final int ENTITIES_AT_ONCE = 100;
 
-  /** An entity with more imported links than this is a hub, whose links are no alternatives. */
+  /** An entity with more links than this is a hub, whose links are no alternatives. */
   private static final int LINKS_MAX = 1_000;
+
+  /** The ids that a prop's value may stand for in the base, the source and the target. */
+  private record Naming(List<Set<String>> bySnapshot) {}
 
   private final Sides sides;
   private final Conflicts conflicts;
@@ -70,10 +77,12 @@ final class Reroutes {
       Change link = changes.get(i);
       boolean bothRemoved = link.after() == null && inTarget.get(i) == null;
       boolean moved = (link.before() == null) != (link.after() == null);
-      if (moved && (prefers || bothRemoved) && isImported(link.key())) {
-        ends.addAll(Keys.ends(link.key()).subList(0, prefers ? 2 : 1));
+      boolean imported = isImported(link.key());
+      if (moved && (bothRemoved || (prefers && (imported || link.before() == null)))) {
+        ends.addAll(Keys.ends(link.key()).subList(0, prefers && imported ? 2 : 1));
       }
     }
+    ends.remove(Keys.ROOT);
     ends.removeAll(judged);
     sides.target().missing(ends).forEach(ends::remove);
     Lists.partition(List.copyOf(ends), ENTITIES_AT_ONCE).forEach(this::judge);
@@ -82,7 +91,7 @@ final class Reroutes {
   private void judge(List<String> ids) {
     var states =
         List.of(sides.base().states(ids), sides.source().states(ids), sides.target().states(ids));
-    List<Set<String>> named = new ArrayList<>();
+    List<List<Naming>> named = new ArrayList<>();
     List<Span> spans = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
       named.add(namedInConflict(states.get(0).next(), states.get(1).next(), states.get(2).next()));
@@ -90,35 +99,83 @@ final class Reroutes {
     }
     var links =
         Stream.of(sides.base().all().getFirst(), sides.source(), sides.target())
-            .map(side -> imported(side, spans))
+            .map(side -> links(side, spans))
             .toList();
     for (int i = 0; i < ids.size(); i++) {
       String id = ids.get(i);
       var own = links.stream().map(side -> side.getOrDefault(id, Map.of())).toList();
-      if (own.stream().allMatch(side -> side.size() < LINKS_MAX) && !judged.contains(id)) {
-        judge(id, named.get(i), own.get(0), own.get(1), own.get(2));
+      if (own.stream().anyMatch(side -> side.size() >= LINKS_MAX)) {
+        judged.add(id);
+      } else if (!judged.contains(id)) {
+        judge(id, following(id, named.get(i), own), own.get(0), own.get(1), own.get(2));
       }
     }
   }
 
+  /**
+   * The links that follow one of the props: each snapshot has just those that its value names. An
+   * id that is the entity's own, or nobody's, stands for no link.
+   */
+  private Set<ByteString> following(
+      String id, List<Naming> props, List<Map<ByteString, ByteString>> snapshots) {
+    Set<ByteString> following = new HashSet<>();
+    for (Naming prop : props) {
+      Set<String> ends =
+          prop.bySnapshot().stream()
+              .flatMap(Set::stream)
+              .collect(Collectors.toCollection(LinkedHashSet::new));
+      ends.remove(id);
+      for (boolean outgoing : List.of(true, false)) {
+        Predicate<ByteString> toNamed =
+            link ->
+                Keys.entity(link).equals(id) == outgoing && ends.contains(plain(farEnd(link, id)));
+        Set<String> unlinked = new LinkedHashSet<>();
+        List<ByteString> links = new ArrayList<>();
+        boolean allNamed = true;
+        for (int i = 0; i < snapshots.size(); i++) {
+          List<ByteString> here = snapshots.get(i).keySet().stream().filter(toNamed).toList();
+          Set<String> linked =
+              here.stream().map(link -> plain(farEnd(link, id))).collect(Collectors.toSet());
+          allNamed &= prop.bySnapshot().get(i).containsAll(linked);
+          unlinked.addAll(
+              Sets.difference(Sets.intersection(ends, prop.bySnapshot().get(i)), linked));
+          links.addAll(here);
+        }
+        if (allNamed && !links.isEmpty() && noneExists(unlinked)) {
+          links.stream().filter(Reroutes::isImported).forEach(following::add);
+        }
+      }
+    }
+    return following;
+  }
+
+  private boolean noneExists(Set<String> ids) {
+    List<String> possible = ids.stream().filter(Limits::fitsName).toList();
+    return sides.base().missing(possible).size() == possible.size();
+  }
+
   private void judge(
       String id,
-      Set<String> named,
+      Set<ByteString> following,
       Map<ByteString, ByteString> base,
       Map<ByteString, ByteString> source,
       Map<ByteString, ByteString> target) {
     Set<ByteString> differing = Sets.symmetricDifference(source.keySet(), target.keySet());
-    Set<ByteString> found = new LinkedHashSet<>();
-    for (ByteString link : differing) {
-      if (named.contains(plain(farEnd(link, id)))) {
-        found.add(link);
-      }
-    }
+    Set<ByteString> found = new LinkedHashSet<>(Sets.intersection(differing, following));
     for (ByteString gone :
         Sets.difference(base.keySet(), Sets.union(source.keySet(), target.keySet()))) {
+      // A key that tells the link from the entity's others, as a table's does, moves with it.
+      Predicate<ByteString> sameKey =
+          link ->
+              isAlternative(link, gone, id)
+                  && Keys.link(link).getKey().equals(Keys.link(gone).getKey());
+      boolean keyed =
+          Stream.of(base, source, target)
+              .allMatch(side -> side.keySet().stream().filter(sameKey).count() == 1);
       List<ByteString> added =
           differing.stream()
               .filter(link -> !base.containsKey(link) && isAlternative(link, gone, id))
+              .filter(link -> isImported(link) || (keyed && sameKey.test(link)))
               .toList();
       List<ByteString> ours = added.stream().filter(source::containsKey).toList();
       List<ByteString> theirs = added.stream().filter(target::containsKey).toList();
@@ -140,20 +197,24 @@ final class Reroutes {
     }
   }
 
-  /** The ids that either side names in the props that they have changed differently. */
-  private static Set<String> namedInConflict(
+  /** For each prop that the sides have changed differently. */
+  private static List<Naming> namedInConflict(
       @Nullable EntityState base, @Nullable EntityState source, @Nullable EntityState target) {
-    Set<String> named = new HashSet<>();
+    List<Naming> named = new ArrayList<>();
     if (source != null && target != null) {
       Map<String, Value> before = base == null ? Map.of() : Records.byName(base.getPropsList());
       Map<String, Value> ours = Records.byName(source.getPropsList());
       Map<String, Value> theirs = Records.byName(target.getPropsList());
       for (String name : Sets.union(ours.keySet(), theirs.keySet())) {
         if (Stream.of(before, ours, theirs).map(props -> props.get(name)).distinct().count() == 3) {
-          Stream.of(ours.get(name), theirs.get(name))
-              .filter(Objects::nonNull)
-              .flatMap(Reroutes::ids)
-              .forEach(named::add);
+          named.add(
+              new Naming(
+                  Stream.of(before, ours, theirs)
+                      .map(
+                          props ->
+                              ids(props.getOrDefault(name, Value.getDefaultInstance()))
+                                  .collect(Collectors.toSet()))
+                      .toList()));
         }
       }
     }
@@ -162,7 +223,8 @@ final class Reroutes {
 
   private static Stream<String> ids(Value value) {
     return switch (value.getKindCase()) {
-      case TEXT -> Stream.of(plain(value.getText()));
+      case TEXT ->
+          value.equals(Bases.UNCLEAR_VALUE) ? Stream.of() : Stream.of(plain(value.getText()));
       case INTEGER -> Stream.of(Long.toString(value.getInteger()));
       case REAL ->
           Stream.of(value.getReal())
@@ -178,22 +240,25 @@ final class Reroutes {
     return id.endsWith(".0") ? id.substring(0, id.length() - 2) : id;
   }
 
-  /** By entity, its imported links under their outgoing keys. */
-  private static Map<String, Map<ByteString, ByteString>> imported(Side side, List<Span> spans) {
+  /** By entity, its links under their outgoing keys, until they show that it is a hub. */
+  private static Map<String, Map<ByteString, ByteString>> links(Side side, List<Span> spans) {
     Map<String, Map<ByteString, ByteString>> links = new HashMap<>();
-    side.forEach(
-        spans,
-        false,
-        records -> {
-          for (Version record : records) {
-            ByteString key = record.getKey();
-            ByteString outgoing = Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key);
-            var own = links.computeIfAbsent(Keys.entity(key), _ -> new LinkedHashMap<>());
-            if (own.size() < LINKS_MAX && isImported(outgoing)) {
-              own.put(outgoing, record.getValue());
-            }
-          }
-        });
+    for (List<Span> asked = spans; !asked.isEmpty(); ) {
+      List<Page> pages = side.pages(asked, LINKS_MAX, false);
+      for (Version record :
+          pages.stream().flatMap(page -> Pages.versions(page).stream()).toList()) {
+        ByteString key = record.getKey();
+        links
+            .computeIfAbsent(Keys.entity(key), _ -> new LinkedHashMap<>())
+            .put(Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key), record.getValue());
+      }
+      asked =
+          Side.rests(asked, pages).stream()
+              .filter(
+                  rest ->
+                      links.getOrDefault(Keys.entity(rest.getFrom()), Map.of()).size() < LINKS_MAX)
+              .toList();
+    }
     return links;
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.sim.model.Graph.Arc;
 import org.junit.jupiter.api.Test;
 
 /** Two branches correct where a reach flows, as an import of their tables would. */
@@ -46,6 +47,69 @@ class MergeReroutesTest {
         });
   }
 
+  @Test
+  void soIsOneWithAKeyOfItsOwnOrOfAnEarlierRelease() {
+    for (List<String> keys :
+        List.of(List.of("pipe 7", "pipe 7"), List.of("9c1185a5c5e9fc54", "0"))) {
+      Site.play(
+          4,
+          site -> {
+            var merges = new Merges(site);
+            merges.draw("main", "root>a", "root>b", "root>c", "root>d");
+            site.branch("main").write(tx -> tx.link("a", "flows", "b", keys.getFirst(), Map.of()));
+            site.branch("main").fork("study");
+            for (String branch : List.of("study", "main")) {
+              site.branch(branch)
+                  .write(
+                      tx -> {
+                        tx.unlink("a", "flows", "b", keys.getFirst());
+                        tx.link(
+                            "a",
+                            "flows",
+                            branch.equals("main") ? "c" : "d",
+                            keys.getLast(),
+                            Map.of());
+                      });
+            }
+            assertPreferredSideWins(site);
+          });
+    }
+  }
+
+  @Test
+  void aPropInConflictThatEqualsAnIdByChanceDecidesNoLink() {
+    Site.play(
+        2,
+        site -> {
+          var merges = new Merges(site);
+          merges.draw("main", "root>1", "root>2", "root>3", "root>4");
+          site.branch("main")
+              .write(
+                  tx -> {
+                    tx.set("1", Map.of("to", 2, "order", 1));
+                    tx.link("1", "flows", "2", "0", Map.of());
+                  });
+          site.branch("main")
+              .fork("study")
+              .write(
+                  tx -> {
+                    tx.set("1", Map.of("order", 2));
+                    tx.link("4", "flows", "1", "0", Map.of());
+                  });
+          site.branch("main")
+              .write(
+                  tx -> {
+                    tx.set("1", Map.of("to", 3, "order", 3));
+                    tx.unlink("1", "flows", "2", "0");
+                    tx.link("1", "flows", "3", "0", Map.of());
+                  });
+          merges.merge("study", "main", Side.SOURCE);
+          assertThat(site.graph("main").arcsAt("1", false, "flows"))
+              .map(Arc::target)
+              .containsExactly("3");
+        });
+  }
+
   /** The routes are those of the base, the source and the target. */
   private static void check(Site site, List<List<String>> routes, boolean named, boolean upstream) {
     var merges = new Merges(site);
@@ -54,6 +118,11 @@ class MergeReroutesTest {
     site.branch("main").fork("study");
     route(site, "study", routes.get(1), named, upstream);
     route(site, "main", routes.get(2), named, upstream);
+    assertPreferredSideWins(site);
+  }
+
+  private static void assertPreferredSideWins(Site site) {
+    var merges = new Merges(site);
     assertThat(merges.merge("study", "main").getConflictCount()).isPositive();
 
     Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
