@@ -10,21 +10,31 @@ import org.junit.jupiter.api.Test;
 class MergeTwinsTest {
   @Test
   void onOneCluster() {
-    play(false);
+    play(false, false);
   }
 
   @Test
   void withAPartner() {
-    play(true);
+    play(true, false);
   }
 
-  private static void play(boolean withPartner) {
+  @Test
+  void variedOnOneCluster() {
+    play(false, true);
+  }
+
+  @Test
+  void variedWithAPartner() {
+    play(true, true);
+  }
+
+  private static void play(boolean withPartner, boolean varied) {
     LongAdder merges = new LongAdder();
     LongAdder compared = new LongAdder();
     Seeds.run(
         24,
         world -> {
-          Twins twins = new Twins(world, withPartner);
+          Twins twins = new Twins(world, withPartner, varied);
           try {
             for (int step = 0; step < 100; step++) {
               twins.takeRandomStep();

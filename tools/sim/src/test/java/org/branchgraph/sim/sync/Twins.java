@@ -13,11 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.SetContent;
+import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.Edits;
@@ -33,7 +35,11 @@ final class Twins {
   private static final long RETENTION_MILLIS = 3000;
   private static final int BRANCHES_MAX = 3;
 
+  /** So few that ids are often used again. */
+  private static final int POOL = 2;
+
   private final World world;
+  private final boolean varied;
   private final Site plain;
   private final List<Place> places;
   private final List<String> steps = new ArrayList<>();
@@ -41,9 +47,12 @@ final class Twins {
   private int merges;
   private int compared;
 
+  private record Tagged(String branch, long stamp, String twin) {}
+
   /** A cluster, and for each of its branches the twin. */
   private static final class Place {
     final SortedMap<String, String> twins = new TreeMap<>();
+    final List<Tagged> tags = new ArrayList<>();
     Site site;
 
     Place(Site site) {
@@ -55,8 +64,10 @@ final class Twins {
     }
   }
 
-  Twins(World world, boolean withPartner) {
+  /** A varied history also uses ids again, changes types, tags, and forks the past. */
+  Twins(World world, boolean withPartner, boolean varied) {
     this.world = world;
+    this.varied = varied;
     plain = new Site(world, SimSpec.of(1).named("plain"));
     Place home = new Place(collecting());
     home.twins.put("main", "main");
@@ -88,7 +99,9 @@ final class Twins {
     List<String> others =
         place.twins.keySet().stream().filter(name -> !name.equals(branch)).toList();
     int dice = world.random().nextInt(100);
-    if (others.isEmpty() || (dice < 10 && place.writable().size() < BRANCHES_MAX)) {
+    if (varied && world.chance(0.06)) {
+      tagOrForkATag(place, branch);
+    } else if (others.isEmpty() || (dice < 10 && place.writable().size() < BRANCHES_MAX)) {
       fork(place, world.pick(List.copyOf(place.twins.keySet())));
     } else if (dice < 35) {
       merge(place, world.pick(others), branch);
@@ -128,6 +141,26 @@ final class Twins {
     place.site.branch(parent).fork(name);
     plain.branch(place.twins.get(parent)).fork(name);
     place.twins.put(name, name);
+  }
+
+  private void tagOrForkATag(Place place, String branch) {
+    String name = "b" + names++;
+    if (place.tags.isEmpty() || place.writable().size() > BRANCHES_MAX || world.chance(0.5)) {
+      steps.add("tag " + branch + " as " + name);
+      long stamp = place.site.branch(branch).latestStamp();
+      place.site.client.call(
+          BranchesGrpc.getCreateTagMethod(),
+          Tag.newBuilder().setBranch(branch).setName(name).setStamp(stamp).build());
+      plain.branch(branch).fork(name);
+      place.tags.add(new Tagged(branch, stamp, name));
+    } else {
+      Tagged tag = world.pick(place.tags);
+      steps.add("fork " + name + " from the tag " + tag.twin());
+      place.site.branch(tag.branch()).forkAt(name, tag.stamp());
+      plain.branch(tag.twin()).fork(name);
+      place.twins.put(name, name);
+      assertAlike(place, name);
+    }
   }
 
   private void sync(Place from, String branch) {
@@ -239,7 +272,11 @@ final class Twins {
                     }
                   };
               for (int left = world.random().nextInt(1, 4); left > 0; left--) {
-                editOnce(graph, editor);
+                if (varied && world.chance(0.25)) {
+                  putOnce(branch, graph, twin, editor);
+                } else {
+                  editOnce(graph, editor);
+                }
               }
             });
     steps.add(
@@ -248,6 +285,24 @@ final class Twins {
             + ": "
             + Lists.transform(edits, TextFormat.printer().emittingSingleLine(true)::printToString));
     plain.branch(branch).write(tx -> edits.forEach(tx::edit));
+  }
+
+  /**
+   * Gives an entity another type, or uses one of the branch's own ids again. Two branches never
+   * create one id, since garbage that is pruned conflicts with nothing. A collected entity that had
+   * links is not put, since only the twin would show them.
+   */
+  private void putOnce(String branch, Graph graph, Graph twin, Edits editor) {
+    String id =
+        world.chance(0.7)
+            ? branch + "-" + world.random().nextInt(POOL)
+            : world.pick(List.copyOf(graph.entities().keySet()));
+    int value = world.random().nextInt(3);
+    if (!id.equals("root")
+        && (graph.entities().containsKey(id) || twin.arcsAt(id, false, "to").isEmpty())) {
+      editor.put(id, "Type" + value, Map.of("flow", value), ByteString.copyFromUtf8("#" + value));
+      editor.link(world.pick(List.copyOf(graph.entities().keySet())), "to", id);
+    }
   }
 
   /** Values are few, so that sides often agree or put one back. */
