@@ -229,3 +229,21 @@ In its place, a node that is cut off 100 ms after such a fork must be able to re
 
 `Rights.finish` demanded that one of the named writer's single tries succeed at once when the faults had ended. On one seed they came 15 ms after full disks had been freed,
 before the nodes had looked again. That commit is now repeated while it is `Unavailable`, and must still land. The checks on who may commit did not change.
+
+## Open transactions beside a sweep
+
+Four tests of `RevivalTest` demanded what is now the [bug](bug-sweep-harms-open-transactions.md).
+
+| Test | Change |
+| --- | --- |
+| `readAfterTheSweepFindsAllOfItGoneAndMayUseTheIdsAgain` | Demanded a torn snapshot. It now demands `Conflict`, and makes its other demands of the next transaction. |
+| `linkOrReadThatRacesTheDeletingCommitWinsOrLosesWholly` | A read that loses may end in `Conflict`. What must be left is the same. |
+| `transactionsThatOverlapWithoutEndDoNotStarveIt` | Waits ten minutes before the garbage must go. |
+| `silentNodeIsPassedOverOnlyWhenItsTransactionsCannotWrite` | Demanded that a held entity go after 160 s. Two tests of `HoldsTest` replace it. |
+
+## Merges
+
+| Test | Change |
+| --- | --- |
+| `MergeCollectionTest.entityCreatedAgainHasNothingOfItsCollectedBody` | Made the entity again by `put`, and so demanded the [bug](bug-put-on-collected-id-wipes.md). It now uses `create`. |
+| `MergeTest.randomMergesAgreeWithTheModel…` | Its model did not know that `unreachable` and `route` conflicts are settled by other links. Once timing changed, seed 37 drew the first, with a right result. Only after such a conflict may links now be as the winner has them. |

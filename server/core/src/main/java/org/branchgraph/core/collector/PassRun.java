@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -43,6 +44,11 @@ final class PassRun {
   private static final long FENCE_MILLIS = 1500;
 
   private static final long FENCE_MILLIS_IN_ALL = 30_000;
+
+  /**
+   * So long, or a retention if that is longer, garbage waits for transactions newer than its flags.
+   */
+  private static final long WAIT_MIN = 600 * Stamps.SECOND;
 
   final Promise<Done> ended = new Promise<>();
 
@@ -250,7 +256,7 @@ final class PassRun {
       return;
     }
     long before = latestStamp(branch);
-    LongUnaryOperator fence = stamp -> fence(branch.getId(), stamp);
+    LongUnaryOperator fence = stamp -> fence(branch, stamp);
     new Sweep(gateway, branch, advice, fence, ids -> removals.add(branch, before, ids), terms)
         .run();
   }
@@ -264,11 +270,20 @@ final class PassRun {
     return branch == null || branch.getDeletedAt() != 0 || branch.getMirror() ? null : branch;
   }
 
-  private long fence(int branch, long stamp) {
+  /**
+   * A transaction that is open when garbage goes can no longer read it. So all are waited for, but
+   * not without end, since they may overlap one another for ever.
+   */
+  private long fence(Branch branch, long flaggedAt) {
+    long now = Longs.max(flaggedAt, latestStamp(branch) + 1, gateway.clock().now());
     long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? FENCE_MILLIS : 0;
-    long fenced = fences.fence(branch, stamp, lane.deadline(patience));
-    fenceMillis += fenced < stamp ? patience : 0;
-    return fenced;
+    long fenced = fences.fence(branch.getId(), now, lane.deadline(patience));
+    if (fenced >= now) {
+      return fenced;
+    }
+    fenceMillis += patience;
+    long longest = Math.max(WAIT_MIN, gateway.catalog().view().retention());
+    return Math.min(fenced, gateway.ages().ago(longest));
   }
 
   private double secondsSince(long nanos) {

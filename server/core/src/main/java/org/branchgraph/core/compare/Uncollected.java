@@ -1,17 +1,22 @@
 package org.branchgraph.core.compare;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -42,18 +47,12 @@ public final class Uncollected {
   public List<Page> read(
       View view, List<Span> spans, int limit, boolean content, Deadline deadline) {
     List<Page> stored = gateway.reader().readStored(view, spans, limit, content, deadline);
-    List<Version> bodies =
-        stored.stream()
-            .filter(Remains::anyIn)
-            .flatMap(page -> Pages.versions(page).stream())
-            .filter(Uncollected::needsCollectedHeader)
-            .toList();
-    Set<ByteString> collected = collectedHeaders(view, bodies, deadline);
+    Map<String, List<Version>> origins = origins(view, stored, deadline);
     List<Page> pages = new ArrayList<>(stored.size());
     for (Page page : stored) {
       pages.add(
-          Remains.anyIn(page)
-              ? uncollect(view, page, collected, content, deadline)
+          Remains.anyIn(page) || !page.isLast()
+              ? uncollect(view, page, origins, content, deadline)
               : Pages.retain(page, PageCursor::isLive));
     }
     return pages;
@@ -86,27 +85,54 @@ public final class Uncollected {
     return remains.isEmpty() ? live : Remains.value(remains);
   }
 
-  /** A user who creates the entity again gives it a whole new body, without seeing the old one. */
-  private static boolean needsCollectedHeader(Version record) {
+  /** Whether the record is part of its entity depends on how that came to exist. */
+  private static boolean dependsOnOrigin(Version record) {
     Part part = Keys.part(record.getKey());
     return Remains.areIn(record) && part.isBody() && part != Part.HEADER;
   }
 
-  private Set<ByteString> collectedHeaders(View view, List<Version> bodies, Deadline deadline) {
-    List<ByteString> keys = bodies.stream().map(Uncollected::header).distinct().toList();
-    Iterator<Version> headers = new Lookups(gateway).newest(view, keys, deadline);
-    return keys.stream().filter(key -> Remains.areIn(headers.next())).collect(Collectors.toSet());
+  /** The versions of the {@link Rebirth#keys} of each entity that may have such records. */
+  private Map<String, List<Version>> origins(View view, List<Page> pages, Deadline deadline) {
+    Set<String> ids = new LinkedHashSet<>();
+    for (Page page : pages) {
+      if (Remains.anyIn(page)) {
+        Pages.versions(page).stream()
+            .filter(Uncollected::dependsOnOrigin)
+            .forEach(record -> ids.add(Keys.entity(record.getKey())));
+      }
+      if (page.getCount() > 0
+          && Keys.isRecord(page.getResume())
+          && Keys.part(page.getResume()).isBody()) {
+        ids.add(Keys.entity(page.getResume()));
+      }
+    }
+    List<ByteString> keys = ids.stream().flatMap(id -> Rebirth.keys(id).stream()).toList();
+    Iterator<Version> found = new Lookups(gateway).newest(view, keys, deadline);
+    Map<String, List<Version>> origins = new HashMap<>();
+    ids.forEach(id -> origins.put(id, ImmutableList.copyOf(Iterators.limit(found, Rebirth.KEYS))));
+    return origins;
   }
 
   private Page uncollect(
-      View view, Page page, Set<ByteString> collected, boolean content, Deadline deadline) {
-    metRemains = true;
+      View view,
+      Page page,
+      Map<String, List<Version>> origins,
+      boolean content,
+      Deadline deadline) {
+    metRemains |= Remains.anyIn(page);
     PageWriter live = new PageWriter();
     for (Version record : Pages.versions(page)) {
-      if (record.hasValue()) {
+      List<Version> origin = origins.get(Keys.entity(record.getKey()));
+      if (!record.hasValue() && !Remains.areIn(record)) {
+        continue;
+      } else if (origin != null && Keys.part(record.getKey()) == Part.HEADER) {
+        live.add(record.toBuilder().clearRemains().setValue(Rebirth.header(origin)).build());
+      } else if (record.hasValue()) {
         live.add(record);
-      } else if (Remains.areIn(record)
-          && (!needsCollectedHeader(record) || collected.contains(header(record)))) {
+      } else if (!dependsOnOrigin(record)
+          || (origin != null
+              && Rebirth.countsRemains(origin)
+              && !Rebirth.isFormerHeader(record.getKey()))) {
         boolean withContent = content && Keys.part(record.getKey()) == Part.CONTENT;
         live.add(Remains.uncollected(withContent ? withContent(view, record, deadline) : record));
       }
@@ -125,9 +151,5 @@ public final class Uncollected {
               .formatted(Keys.entity(remains.getKey())));
     }
     return remains.toBuilder().setContent(content).build();
-  }
-
-  private static ByteString header(Version record) {
-    return Keys.header(Keys.entity(record.getKey()));
   }
 }

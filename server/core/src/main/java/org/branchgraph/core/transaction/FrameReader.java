@@ -43,17 +43,15 @@ final class FrameReader {
 
   private final Supplier<@Nullable Inheritance> inheritances;
   private final Transaction transaction;
-  private final Rescues rescues;
+
   private final ReadFrame query;
   private final Set<String> props;
   private final RecordSource source;
   private final ScanAhead inherited;
 
   FrameReader(
-      Transaction transaction,
-      Rescues rescues,
-      Supplier<@Nullable Inheritance> inheritances,
-      ReadFrame query) {
+      Transaction transaction, Supplier<@Nullable Inheritance> inheritances, ReadFrame query) {
+
     Limits.checkName("type", query.getType());
     query.getIdsList().forEach(Limits::checkId);
     if (query.getLinks() && query.getIdsCount() > 0) {
@@ -63,7 +61,7 @@ final class FrameReader {
     }
     this.inheritances = inheritances;
     this.transaction = transaction;
-    this.rescues = rescues;
+
     this.query = query;
     props = Set.copyOf(query.getPropsList());
     BranchReader layers = transaction.layers();
@@ -78,24 +76,23 @@ final class FrameReader {
   }
 
   FramePage read() {
-    while (true) {
-      FramePage.Builder answer = FramePage.newBuilder();
-      List<Promise<Piece>> pieces = readPieces(answer, chooseStep(answer));
-      if (pieces == null) {
-        ReadFrame whole = query.toBuilder().clearPart().clearCursor().build();
-        return new FrameReader(transaction, rescues, inheritances, whole).read();
-      }
-      List<Page> shown = new ArrayList<>();
-      for (Piece piece : Promise.awaitAll(pieces)) {
-        answer.addFrames(piece.frame());
-        shown.addAll(piece.shown());
-      }
-      // Flags lie in the branch's own layer, and changes to links have just passed all of that.
-      boolean unflagged = isInherited() || (answer.hasInheritance() && query.getLinks());
-      if (unflagged || rescues.rescue(withFlags(shown))) {
-        return answer.build();
-      }
+    FramePage.Builder answer = FramePage.newBuilder();
+    List<Promise<Piece>> pieces = readPieces(answer, chooseStep(answer));
+    if (pieces == null) {
+      ReadFrame whole = query.toBuilder().clearPart().clearCursor().build();
+      return new FrameReader(transaction, inheritances, whole).read();
     }
+    List<Page> shown = new ArrayList<>();
+    for (Piece piece : Promise.awaitAll(pieces)) {
+      answer.addFrames(piece.frame());
+      shown.addAll(piece.shown());
+    }
+    // Flags lie in the branch's own layer, and changes to links have just passed all of that.
+    boolean unflagged = isInherited() || (answer.hasInheritance() && query.getLinks());
+    if (!unflagged) {
+      transaction.rescues().rescue(withFlags(shown));
+    }
+    return answer.build();
   }
 
   private Step chooseStep(FramePage.Builder answer) {

@@ -49,7 +49,6 @@ final class GraphReader {
 
   private final Transactions transactions;
   private final Transaction transaction;
-  private final Rescues rescues;
 
   /** For the reply under way: where the props of oversized entities go on. */
   private Map<String, ByteString> propsCursors = Map.of();
@@ -57,7 +56,6 @@ final class GraphReader {
   GraphReader(Transactions transactions, Transaction transaction) {
     this.transactions = transactions;
     this.transaction = transaction;
-    rescues = new Rescues(transactions, transaction);
   }
 
   Answer get(Get get) {
@@ -177,7 +175,7 @@ final class GraphReader {
       return List.of();
     }
     RecordSource source = entitySource(limitFor(spans), content);
-    return fitting(rescued(source.readLeading(spans, Part.OUT), source, spans));
+    return fitting(rescued(source.readLeading(spans, Part.OUT)));
   }
 
   /** As many of the first pages as fit in a reply, and one at least. */
@@ -205,7 +203,7 @@ final class GraphReader {
     List<Page> pages = new ArrayList<>(leading.size());
     int next = 0;
     long bytes = 0;
-    for (Page page : rescued(leading, source, spans)) {
+    for (Page page : rescued(leading)) {
       int index = pages.size();
       if (known.get(index) && Messages.exists(page)) {
         Page changes =
@@ -243,12 +241,8 @@ final class GraphReader {
     return Math.max(ENTITY_RECORDS_MIN, PAGE_RECORDS / spans.size());
   }
 
-  /** The leading pages of the spans, read again for as long as the collector came first. */
-  private List<Page> rescued(List<Page> leading, RecordSource source, List<Span> spans) {
-    List<Page> pages = leading;
-    while (!rescues.rescue(pages)) {
-      pages = source.readLeading(spans, Part.OUT);
-    }
+  private List<Page> rescued(List<Page> pages) {
+    transaction.rescues().rescue(pages);
     return pages;
   }
 
@@ -271,16 +265,16 @@ final class GraphReader {
         ByteString.EMPTY);
   }
 
-  /** A page of links for each span, without those from entities that the collector has taken. */
+  /** A page of links for each span. Their sources are rescued. */
   List<Page> linkPages(List<Span> spans, boolean incoming, int limit) {
     List<Page> pages = transaction.read(spans, limit, false);
-    while (transaction.holdsWhatItReads() && !rescueSources(pages, incoming)) {
-      pages = transaction.read(spans, limit, false);
+    if (transaction.holdsWhatItReads()) {
+      rescueSources(pages, incoming);
     }
     return pages;
   }
 
-  private boolean rescueSources(List<Page> pages, boolean incoming) {
+  private void rescueSources(List<Page> pages, boolean incoming) {
     List<Page> filled = pages.stream().filter(page -> page.getCount() > 0).toList();
     List<Page> flags = flags(filled.stream().map(page -> flagOfOwner(page, incoming)).toList());
     if (incoming) {
@@ -294,7 +288,7 @@ final class GraphReader {
       }
       flags = flags(suspects);
     }
-    return rescues.rescue(flags);
+    transaction.rescues().rescue(flags);
   }
 
   private static ByteString flagOfOwner(Page links, boolean incoming) {
@@ -308,8 +302,7 @@ final class GraphReader {
   }
 
   FramePage frame(ReadFrame query) {
-    return new FrameReader(transaction, rescues, () -> transactions.inheritance(transaction), query)
-        .read();
+    return new FrameReader(transaction, () -> transactions.inheritance(transaction), query).read();
   }
 
   Answer scan(Scan scan) {

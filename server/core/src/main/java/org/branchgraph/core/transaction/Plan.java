@@ -92,6 +92,8 @@ final class Plan {
   private final Map<String, Subject> subjects = new LinkedHashMap<>(2);
   private Map<Span, Page> fetched = Map.of();
 
+  private final Rebirths rebirths = new Rebirths();
+
   /** The entities that edits have read, until the last step that needs each. */
   private final Map<String, Draft> drafts = new HashMap<>();
 
@@ -282,6 +284,7 @@ final class Plan {
       }
     }
     fetched = new HashMap<>();
+
     Iterator<Page> pages = source.read(List.copyOf(wanted)).iterator();
     for (Span span : wanted) {
       Page page = pages.next();
@@ -290,6 +293,7 @@ final class Plan {
         narrow(span);
       }
     }
+    rebirths.find(source, wanted, fetched);
   }
 
   private void narrow(Span span) {
@@ -497,7 +501,12 @@ final class Plan {
   private void put(Entity wanted, List<Step> ahead) {
     String id = wanted.getId();
     EntityDraft entity = look(id, ahead);
-    if (!entity.exists()) {
+    List<Version> rebirth = entity.exists() || deleted.contains(id) ? List.of() : rebirths.take(id);
+    if (!rebirth.isEmpty()) {
+      // Its props are written below, where they replace the remains of the old ones.
+      create(Entity.newBuilder().setId(id).setType(wanted.getType()).build());
+      rebirth.forEach(this::write);
+    } else if (!entity.exists()) {
       create(wanted);
       return;
     }
@@ -523,7 +532,7 @@ final class Plan {
         changes.add(content);
       }
     }
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && rebirth.isEmpty()) {
       touch(id, ahead);
     }
     for (Version change : changes) {

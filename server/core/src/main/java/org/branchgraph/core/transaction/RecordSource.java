@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -11,6 +12,7 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 
 /** Somewhere to read live records from. */
 @FunctionalInterface
@@ -26,6 +28,11 @@ interface RecordSource {
 
   /** Of a span that was just read, only these parts need still hold at the commit. */
   default void narrow(Span read, List<Span> parts) {}
+
+  /** The stored version of each key, with its remains. A source may know of none. */
+  default List<Version> stored(List<ByteString> keys) {
+    return Collections.nCopies(keys.size(), Version.getDefaultInstance());
+  }
 
   /** Told when so many bytes of one entity's records are held together. */
   default void hold(long bytes) {}

@@ -1,8 +1,13 @@
 package org.branchgraph.core.transaction;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.graph.Condemned;
@@ -21,7 +26,7 @@ import org.branchgraph.core.shard.ScanSpec;
 /**
  * Keeps the collector from taking what a transaction reads. Before a condemned entity is shown, a
  * pardon is committed, which the sweep either sees or conflicts with. If the sweep came first, the
- * entity is gone for this transaction too, along with all that linked to it.
+ * read fails: it can neither hold the entity nor leave it out of its snapshot.
  */
 final class Rescues {
   private static final long PATIENCE_MILLIS = 3000;
@@ -30,44 +35,70 @@ final class Rescues {
   private final Transaction transaction;
   private final Set<String> pardoned = new HashSet<>();
 
+  /** Shown, or about to be, without a pardon. */
+  private final Set<String> unpardoned = new LinkedHashSet<>();
+
   Rescues(Transactions transactions, Transaction transaction) {
     this.transactions = transactions;
     this.transaction = transaction;
   }
 
-  /**
-   * Rescues each entity whose flag is among these records. Returns false if it came too late for
-   * any, so that what was just read is out of date.
-   */
-  boolean rescue(Collection<Page> pages) {
+  /** Rescues each entity whose flag is among these records. */
+  void rescue(Collection<Page> pages) {
     if (!transaction.holdsWhatItReads()) {
-      return true;
+      return;
     }
     List<String> flagged = new ArrayList<>(0);
     for (Page page : pages) {
       for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-        if (isFlag(record) && pardoned.add(Keys.entity(record.key()))) {
+        if (isFlag(record)
+            && !pardoned.contains(Keys.entity(record.key()))
+            && unpardoned.add(Keys.entity(record.key()))) {
           flagged.add(Keys.entity(record.key()));
         }
       }
     }
     if (flagged.isEmpty()) {
-      return true;
+      return;
     }
-    Deadline deadline = transaction.deadline();
     try {
-      long patience = Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2);
-      List<String> swept = pardon(flagged, deadline.within(patience));
-      swept.forEach(transaction::hide);
-      return swept.isEmpty();
+      hold(flagged, transaction.deadline().halfWithin(PATIENCE_MILLIS), CONFLICT);
     } catch (Failure failure) {
-      if (!failure.isTransient() && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
+      // Reads stay available without a majority. The fence then does what the pardon would.
+      if (!failure.isTransient() && failure.kind() != OUTCOME_UNKNOWN) {
+        flagged.forEach(unpardoned::remove);
         throw failure;
       }
-      // Reads stay available without a majority, at the price of writing.
-      transaction.loseHolds();
-      return true;
     }
+  }
+
+  boolean lacksPardons() {
+    return !unpardoned.isEmpty();
+  }
+
+  /** Before a commit, since a sweep may have passed the fence before they were read. */
+  void catchUp() {
+    try {
+      if (lacksPardons()) {
+        hold(List.copyOf(unpardoned), transaction.deadline(), UNAVAILABLE);
+      }
+    } catch (Failure failure) {
+      // The doubt is not about the transaction's own commit.
+      throw failure.kind() == OUTCOME_UNKNOWN
+          ? UNAVAILABLE.because("what this transaction read could not be held; run it again")
+          : failure;
+    }
+  }
+
+  private void hold(List<String> ids, Deadline deadline, Failure.Kind tooLate) {
+    List<String> swept = pardon(ids, deadline);
+    if (!swept.isEmpty()) {
+      throw tooLate.because(
+          "'%s' has been collected since this transaction began; run it again"
+              .formatted(swept.getFirst()));
+    }
+    pardoned.addAll(ids);
+    ids.forEach(unpardoned::remove);
   }
 
   private static boolean isFlag(PageCursor record) {

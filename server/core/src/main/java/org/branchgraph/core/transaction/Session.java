@@ -25,7 +25,7 @@ import org.branchgraph.core.runtime.SteadyMap;
  */
 public final class Session {
   private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(60);
-  private static final long TRANSACTION_NANOS_MAX = TimeUnit.HOURS.toNanos(24);
+  public static final long TRANSACTION_MILLIS_MAX = TimeUnit.HOURS.toMillis(24);
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
   private static final long TRAVEL_MILLIS_MAX = 2000;
@@ -199,7 +199,8 @@ public final class Session {
     long now = lane.nanos();
     for (long id : open.keySet().toLongArray()) {
       if (now - heardNanos > SILENCE_NANOS_MAX
-          || now - open.get(id).beganNanos > TRANSACTION_NANOS_MAX) {
+          || now - open.get(id).beganNanos
+              > TimeUnit.MILLISECONDS.toNanos(TRANSACTION_MILLIS_MAX)) {
         open.remove(id).end();
       }
     }

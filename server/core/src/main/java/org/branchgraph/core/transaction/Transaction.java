@@ -5,12 +5,12 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
@@ -18,7 +18,6 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -62,7 +61,7 @@ public final class Transaction extends Bag.Member {
   private @Nullable Claim claim;
   private final Snapshot snapshot;
   private final List<Plan.Step> steps = new ArrayList<>(2);
-  private Set<String> swept = Set.of();
+  private @Nullable Rescues rescues;
 
   /** The first steps as they look on the snapshot, so that reads see them. */
   private @Nullable Plan preview;
@@ -73,7 +72,7 @@ public final class Transaction extends Bag.Member {
   private @Nullable LargeDelete largeDelete;
   private int largeDeletes;
   private int spansRead;
-  private boolean holdsLost;
+
   private boolean sent;
   private long committedAt;
   private Caller author = Caller.SYSTEM;
@@ -156,7 +155,7 @@ public final class Transaction extends Bag.Member {
     if (snapshot instanceof StrongSnapshot) {
       payForReadSet(spans);
     }
-    List<Page> pages = unswept(snapshot.read(spans, limit, content, deadline()));
+    List<Page> pages = snapshot.read(spans, limit, content, deadline());
     layers.requireUnerased();
     if (steps.isEmpty()) {
       return pages;
@@ -190,7 +189,7 @@ public final class Transaction extends Bag.Member {
 
   private List<Page> readForPreview(List<Span> spans) {
     previewReadAt = snapshot.stamp();
-    return unswept(readAtSnapshot(spans));
+    return readAtSnapshot(spans);
   }
 
   private void dropPreview() {
@@ -205,12 +204,6 @@ public final class Transaction extends Bag.Member {
     stepsSeen = count;
   }
 
-  private List<Page> unswept(List<Page> pages) {
-    return swept.isEmpty()
-        ? pages
-        : pages.stream().map(page -> Pages.retain(page, this::isUnswept)).toList();
-  }
-
   private void payForReadSet(List<Span> spans) {
     long weight = 0;
     for (Span span : spans) {
@@ -222,16 +215,11 @@ public final class Transaction extends Bag.Member {
     }
   }
 
-  private boolean isUnswept(PageCursor record) {
-    ByteString key = record.key();
-    return !swept.contains(Keys.entity(key))
-        && (Keys.part(key) != Part.IN || !swept.contains(Keys.link(key).getSource()));
-  }
-
-  /** The collector has taken the entity since the snapshot, with its links: show it no more. */
-  void hide(String id) {
-    swept = swept.isEmpty() ? new HashSet<>() : swept;
-    swept.add(id);
+  Rescues rescues() {
+    if (rescues == null) {
+      rescues = new Rescues(transactions, this);
+    }
+    return rescues;
   }
 
   public void edit(Edit edit) {
@@ -273,6 +261,8 @@ public final class Transaction extends Bag.Member {
     } else if (!holdsWhatItReads() && kind != Kind.SYSTEM) {
       throw UNAVAILABLE.because(
           "this transaction read while its node was cut off, so it cannot write; run it again");
+    } else if (rescues != null) {
+      rescues.catchUp();
     }
     dropPreview();
     Committer committer = transactions.committer(deadline());
@@ -418,6 +408,15 @@ public final class Transaction extends Bag.Member {
     }
 
     @Override
+    public List<Version> stored(List<ByteString> keys) {
+      View view = View.of(layers.catalog().view(), branch(), stamp());
+      RecordSource all = spans -> layers.reader().readStored(view, spans, 0, false, deadline());
+      return all.readAll(Lists.transform(keys, Spans::of), Part.OUT).stream()
+          .map(page -> Iterables.getFirst(Pages.versions(page), Version.getDefaultInstance()))
+          .toList();
+    }
+
+    @Override
     public void narrow(Span read, List<Span> parts) {
       Invariants.present(reader, "a read").narrow(read, parts);
     }
@@ -443,12 +442,12 @@ public final class Transaction extends Bag.Member {
         branch().getForkedAt(), Longs.max(begin.getAfter(), begin.getOwnLast(), ownLastAtCommit));
   }
 
-  /** Whether reads show the snapshot with nothing added or hidden. */
+  /** Whether reads show the snapshot with nothing added. */
   boolean isPlain() {
-    return steps.isEmpty() && swept.isEmpty();
+    return steps.isEmpty();
   }
 
-  /** The snapshot, if it is a weak one and reads show it with nothing added or hidden. */
+  /** The snapshot, if it is a weak one and reads show it with nothing added. */
   @Nullable WeakSnapshot plainWeakSnapshot() {
     return snapshot instanceof WeakSnapshot weak && isPlain() ? weak : null;
   }
@@ -502,13 +501,16 @@ public final class Transaction extends Bag.Member {
   }
 
   boolean holdsWhatItReads() {
-    return kind == Kind.WRITER
-        && !holdsLost
-        && !snapshot.isBehindFence()
-        && !(snapshot instanceof FixedSnapshot);
+    return kind == Kind.WRITER && !snapshot.isBehindFence() && !(snapshot instanceof FixedSnapshot);
   }
 
-  void loseHolds() {
-    holdsLost = true;
+  /** It may have read, without a pardon, what was flagged after this stamp. */
+  long unpardonedSince() {
+    if (kind != Kind.WRITER || snapshot instanceof FixedSnapshot) {
+      return Long.MAX_VALUE;
+    }
+    return snapshot.isBehindFence() || (rescues != null && rescues.lacksPardons())
+        ? 0
+        : oldestStamp();
   }
 }

@@ -120,17 +120,11 @@ public final class Transactions {
     floor.raiseTo(stamp);
     Map<Integer, Long> oldest = new TreeMap<>();
     for (Transaction transaction : open) {
-      if (transaction.holdsWhatItReads() && transaction.oldestStamp() < stamp) {
-        oldest.merge(transaction.branch().getId(), transaction.oldestStamp(), Math::min);
+      if (transaction.unpardonedSince() < stamp) {
+        oldest.merge(transaction.branch().getId(), transaction.unpardonedSince(), Math::min);
       }
     }
     return oldest;
-  }
-
-  /** As {@link #fence}, but the older transactions are not waited for: they cannot write. */
-  public void forbidWritesBelow(long stamp) {
-    floor.raiseTo(stamp);
-    open.stream().filter(each -> each.oldestStamp() < stamp).forEach(Transaction::loseHolds);
   }
 
   /** The lowest stamp that an open transaction reads at; {@code Long.MAX_VALUE} if none does. */

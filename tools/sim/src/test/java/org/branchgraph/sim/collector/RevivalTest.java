@@ -10,6 +10,7 @@ import static org.branchgraph.sim.collector.Scene.present;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
@@ -18,7 +19,6 @@ import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.ReadFrame;
 import org.branchgraph.api.Request;
-import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -104,7 +104,10 @@ class RevivalTest {
     scene.world.sleep(scene.world.random().nextLong(12));
     SimTransaction tx = scene.main.weak();
     if (scene.world.chance(0.5)) {
-      return tx.get("b") != null;
+      AtomicBoolean found = new AtomicBoolean();
+      assertThat(ClientError.codeOf(() -> found.set(tx.get("b") != null)))
+          .isIn(null, ErrorCode.CONFLICT);
+      return found.get();
     }
     tx.link("root", "to", "b");
     return ClientError.codeOf(tx::commit) == null;
@@ -197,18 +200,20 @@ class RevivalTest {
   }
 
   @Test
-  void readAfterTheSweepFindsAllOfItGoneAndMayUseTheIdsAgain() {
+  void readAfterTheSweepIsRefusedAndTheIdsMayBeUsedAgain() {
     Scene.play(
         scene -> {
           SimTransaction tx = scene.main.weak();
           sweepChain(scene, () -> present(tx, "root"));
-          assertThat(tx.get("a")).isNull();
-          assertThat(tx.linksTo("hub")).extracting(Link::getSource).containsExactly("root");
-          tx.create("a", "New", Map.of());
-          tx.link("a", "new", "hub");
-          assertThat(present(tx, "a").getType()).isEqualTo("New");
-          assertThat(tx.linksFrom("a")).extracting(Link::getType).containsExactly("new");
-          tx.commit();
+          assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.CONFLICT);
+          SimTransaction again = scene.main.strong();
+          assertThat(again.get("a")).isNull();
+          assertThat(again.linksTo("hub")).extracting(Link::getSource).containsExactly("root");
+          again.create("a", "New", Map.of());
+          again.link("a", "new", "hub");
+          assertThat(present(again, "a").getType()).isEqualTo("New");
+          assertThat(again.linksFrom("a")).extracting(Link::getType).containsExactly("new");
+          again.commit();
           assertThat(entities(scene.main)).containsExactly("a", "hub");
         });
   }
@@ -251,6 +256,7 @@ class RevivalTest {
           SimTransaction first = scene.main.strong();
           present(first, "root");
           assertThat(scene.collect().getDeferred()).isEqualTo(2);
+          scene.world.sleep(HoldsTest.WAIT_MILLIS);
           present(scene.main.strong(), "root");
           first.rollback();
           assertThat(scene.collect().getCollected()).isEqualTo(2);
@@ -330,33 +336,6 @@ class RevivalTest {
                 });
           }
           assertThat(entities(scene.main)).isSubsetOf("7", "hub");
-        });
-  }
-
-  @Test
-  void silentNodeIsPassedOverOnlyWhenItsTransactionsCannotWrite() {
-    Scene.play(
-        1,
-        Scene.SPEC,
-        scene -> {
-          draw(scene.main, "a");
-          scene.age();
-          SimNode remote =
-              scene.cluster.node(0).equals(scene.cluster.leaderOf(1))
-                  ? scene.cluster.node(1)
-                  : scene.cluster.node(0);
-          SimTransaction tx = scene.cluster.client(remote).branch("main").weak();
-          present(tx, "a");
-          scene.cluster.isolate(List.of(remote));
-          Scene others = scene.without(remote);
-          assertThat(others.collect().getDeferred()).isOne();
-          scene.world.sleep(Gatekeeper.LEASE_MILLIS + 40_000);
-          others.collect();
-          assertThat(entities(others.main)).isEmpty();
-          scene.world.network().heal();
-          scene.cluster.awaitHealthy();
-          tx.set("root", Map.of("saw", "a"));
-          assertThat(ClientError.codeOf(tx::commit)).isIn(ErrorCode.UNAVAILABLE, ErrorCode.EXPIRED);
         });
   }
 

@@ -65,7 +65,12 @@ class MergeCollectionTest {
             site.age();
             assertThat(site.graph("wet").entities()).containsOnlyKeys("root");
             if (life == 0) {
-              merges.draw("wet", "root>dam");
+              site.branch("wet")
+                  .write(
+                      tx -> {
+                        tx.create("dam", "", Map.of());
+                        tx.link("root", "to", "dam");
+                      });
             }
           }
 

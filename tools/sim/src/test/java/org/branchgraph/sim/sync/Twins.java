@@ -195,7 +195,10 @@ final class Twins {
     return new Pump(place.site.client.remote(), place.site.workers);
   }
 
-  /** A merge is left out if the twin has further conflicts, which takes a link from garbage. */
+  /**
+   * A merge is left out if the twin has further conflicts, which takes a link from garbage. In a
+   * varied history it may also be between bases that differ, as in garbage that has been pruned.
+   */
   private void merge(Place place, String source, String target) {
     Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
     steps.add("merge %s into %s, %s".formatted(source, target, prefer));
@@ -219,6 +222,9 @@ final class Twins {
     } else {
       assertThat(twins).containsAll(conflicts);
       for (MergeConflict extra : Sets.difference(twins, conflicts)) {
+        if (varied && extra.getBase().equals("(bases differ)")) {
+          continue;
+        }
         boolean inSource = extra.getSource().equals("linked");
         assertLinkedByGarbage(place, inSource ? source : target, extra);
       }

@@ -18,14 +18,19 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Session;
 
 /** The coordinator's side of the fence: it polls every node, once for any number of branches. */
 public final class Fences {
-  /** Polls must come at least this often, since they renew the nodes' leases. */
+  /** A longer pause between polls starts the count of each node's silence anew. */
   public static final long POLL_MILLIS_MAX = 10_000;
 
-  /** The lease, and room for clocks that differ. */
-  private static final long PASS_OVER_MILLIS = Gatekeeper.LEASE_MILLIS + 30_000;
+  /** A silent node that an operator has retired is given up after this long. */
+  private static final long RETIRED_SILENCE_MILLIS = 150_000;
+
+  /** No transaction lasts this long, even with room for clocks that differ. */
+  private static final long LIFETIME =
+      (Session.TRANSACTION_MILLIS_MAX + RETIRED_SILENCE_MILLIS) * Stamps.MILLISECOND;
 
   private static final long ANSWER_MILLIS = 1000;
   private static final long REPOLL_MILLIS = 50;
@@ -34,7 +39,7 @@ public final class Fences {
    * What a poll found.
    *
    * @param stamp the fence that it set
-   * @param unheardSince nodes that did not answer have no writable transaction below this stamp
+   * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
   public record Poll(long stamp, FenceReport report, List<String> answered, long unheardSince) {
     /** No writable transaction of the branch has a snapshot below this, or will have. */
@@ -77,15 +82,15 @@ public final class Fences {
 
   private Poll poll(long stamp) {
     if (unbroken.passed()) {
-      // Another coordinator may have renewed the leases meanwhile.
+      // Another coordinator may have heard them meanwhile.
       heardNanos.clear();
     }
     unbroken = lane.deadline(2 * POLL_MILLIS_MAX);
     long began = lane.nanos();
-    long passedOver = gateway.ages().ago(PASS_OVER_MILLIS * Stamps.MILLISECOND);
+    long oldestPossible = gateway.ages().ago(LIFETIME);
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
     for (String node : nodesWithClients()) {
-      asked.put(node, ask(node, stamp, silentMillis(node, began)));
+      asked.put(node, ask(node, stamp));
     }
     List<String> answered = new ArrayList<>();
     List<FenceReport> reports = new ArrayList<>();
@@ -96,8 +101,12 @@ public final class Fences {
         answered.add(each.getKey());
         reports.add(each.getValue().await());
       } else {
-        boolean lapsed = silentMillis(each.getKey(), began) > PASS_OVER_MILLIS;
-        unheardSince = Math.min(unheardSince, lapsed ? passedOver : 0);
+        // A node that is cut off cannot be told from a dead one, and its clients may still read.
+        NodeRow row = gateway.catalog().view().get(Table.NODES, each.getKey());
+        boolean givenUp =
+            silentMillis(each.getKey(), began) > RETIRED_SILENCE_MILLIS
+                && (row == null || row.getRetiring());
+        unheardSince = givenUp ? unheardSince : oldestPossible;
       }
     }
     heardNanos.keySet().retainAll(asked.keySet());
@@ -123,9 +132,8 @@ public final class Fences {
     return (nanos - heardNanos.computeIfAbsent(node, unused -> nanos)) / 1_000_000;
   }
 
-  private Promise<FenceReport> ask(String node, long stamp, long silentMillis) {
-    FenceRequest request =
-        FenceRequest.newBuilder().setStamp(stamp).setSilentMillis(silentMillis).build();
+  private Promise<FenceReport> ask(String node, long stamp) {
+    FenceRequest request = FenceRequest.newBuilder().setStamp(stamp).build();
     return gateway
         .rpc()
         .call(node, CONTROL_SLOT, Gatekeeper.FENCE, request, lane.deadline(ANSWER_MILLIS));

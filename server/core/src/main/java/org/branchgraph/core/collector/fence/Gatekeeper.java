@@ -2,21 +2,14 @@ package org.branchgraph.core.collector.fence;
 
 import java.util.List;
 import org.branchgraph.core.net.Method;
-import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.transaction.Gateway;
 
-/**
- * A node's side of the fence. The collector cannot wait for ever for a node that it does not hear,
- * so the node holds a lease: while that has lapsed, no transaction older than the lease can write.
- */
+/** A node's side of the fence: it reports the snapshots that its transactions have open. */
 public final class Gatekeeper {
-  public static final long LEASE_MILLIS = 120_000;
-
   static final Method<FenceRequest, FenceReport> FENCE =
       new Method<>("collector.fence", FenceRequest.parser(), FenceReport.parser());
 
@@ -26,24 +19,18 @@ public final class Gatekeeper {
   private final Gateway control;
   private final Lane lane;
   private final List<Gate> gates;
-  private Deadline lease;
 
   public Gatekeeper(Gateway control, List<Gate> gates) {
     this.control = control;
     this.gates = gates;
     lane = control.lane();
-    lease = lane.deadline(LEASE_MILLIS);
   }
 
   public void start() {
     control.rpc().serve(FENCE, (slot, request) -> fence(request));
-    lane.every(1000, this::honourLease);
   }
 
   private FenceReport fence(FenceRequest request) {
-    honourLease();
-    // Counted from when the collector last heard this node: its answers may be what gets lost.
-    lease = lane.deadline(LEASE_MILLIS - request.getSilentMillis());
     List<Promise<FenceReport>> reports =
         gates.stream()
             .map(gate -> lane.on(gate.gateway().lane(), () -> report(gate, request.getStamp())))
@@ -60,14 +47,5 @@ public final class Gatekeeper {
       report.putDecided(replica.id(), replica.status(0).getSafe());
     }
     return report.build();
-  }
-
-  private void honourLease() {
-    if (lease.passed()) {
-      long stamp = control.clock().now() - LEASE_MILLIS * Stamps.MILLISECOND;
-      for (Gate gate : gates) {
-        gate.gateway().lane().execute(() -> gate.gateway().transactions().forbidWritesBelow(stamp));
-      }
-    }
   }
 }

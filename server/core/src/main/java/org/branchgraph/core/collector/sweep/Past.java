@@ -3,6 +3,7 @@ package org.branchgraph.core.collector.sweep;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
@@ -28,6 +30,9 @@ final class Past {
 
   /** What an earlier sweep left of their bodies, before a user created them again. */
   private final Set<ByteString> leftovers = new LinkedHashSet<>();
+
+  /** The entities whose leftovers are part of them: see {@link Rebirth}. */
+  private final Set<String> reborn = new HashSet<>();
 
   Past(BranchAccess branch, View view, List<Candidate> entities) {
     this(branch, view, entities, (entity, version) -> {});
@@ -70,12 +75,15 @@ final class Past {
   /** The record is live, so it gets remains of its own. */
   void replace(ByteString key) {
     leftovers.remove(key);
+    if (Rebirth.isMark(key)) {
+      reborn.add(Keys.entity(key));
+    }
   }
 
   /** Otherwise they would pass for part of the body that is collected now. */
   void removeLeftovers(Predicate<String> doomed, Consumer<Version> writes) {
     leftovers.stream()
-        .filter(key -> doomed.test(Keys.entity(key)))
+        .filter(key -> doomed.test(Keys.entity(key)) && !reborn.contains(Keys.entity(key)))
         .forEach(key -> writes.accept(Records.tombstone(key)));
   }
 

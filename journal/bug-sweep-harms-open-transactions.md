@@ -1,0 +1,19 @@
+# Sweeps tore open snapshots, and took what had been read
+
+**Found by** a model, testing independently. A transaction saw one of two entities of a commit. What it read during a cut of 3 s was collected, and so was all that it held after a cut of 150 s.
+
+**Cause.** Each time the collector gave up waiting, and the transaction paid. It waited only for those older than its flags, and a later one was shown a snapshot with the swept entities
+left out. A pardon that failed dropped the hold. A silent node was passed over once a lease had run out.
+
+**Fix.** The collector waits. A pass defers for every open transaction that can write, until the flags are a retention or ten minutes old. A transaction that lacks a pardon, or reads a stale
+snapshot, holds the fence itself, and sends its pardons again before it commits. A silent node is waited for as long as a transaction can last, unless it is retired. The lease
+and the hiding of records are gone. A transaction that does meet an entity swept since its snapshot fails with `Conflict`.
+
+**Cost.** Garbage stays longer. With a dead node that nobody retires, garbage and old versions stay for 24 hours whatever the retention. A weak read can raise `Conflict`.
+
+**Not chosen.** Showing the swept entity keeps the snapshot whole, but the transaction then holds something that is gone. Bringing it back from its remains would let a read change the graph.
+
+**Still open.** A node may be cut off just after it has answered a sweep's fence. A transaction that begins then and reads the flagged entity can send no pardon, and is shown it while
+that sweep goes ahead. Its commit is refused. `HoldsTest.cutBetweenTheFenceAndTheDeletionLosesNothingThatWasRead` is marked as expected to fail.
+
+**Test.** `HoldsTest`, and `RevivalTest.readAfterTheSweepIsRefusedAndTheIdsMayBeUsedAgain`.

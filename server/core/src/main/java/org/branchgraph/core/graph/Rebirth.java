@@ -1,0 +1,73 @@
+package org.branchgraph.core.graph;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.net.Protos;
+
+/**
+ * What a put leaves when it finds its entity collected. Readers see a new entity. Had the collector
+ * come later the put would have been an update, so merges see it on top of the {@link Remains} of
+ * the old body.
+ *
+ * <p>Two props with names that nobody uses say so. The <em>mark</em> is a removed prop, and so
+ * shares the entity's fate unseen. The other is only ever remains, and has the old header.
+ */
+public final class Rebirth {
+  /** How many {@link #keys} an entity has. */
+  public static final int KEYS = 3;
+
+  private static final String MARK = "\0put on remains";
+  private static final String FORMER_HEADER = "\0header before put";
+
+  private Rebirth() {}
+
+  /** The keys of the header, the mark and the former header, whose versions the others take. */
+  public static List<ByteString> keys(String id) {
+    return List.of(Keys.header(id), Keys.prop(id, MARK), Keys.prop(id, FORMER_HEADER));
+  }
+
+  public static boolean isFormerHeader(ByteString key) {
+    return Keys.part(key) == Part.PROP && key.equals(Keys.prop(Keys.entity(key), FORMER_HEADER));
+  }
+
+  /** Whether the remains of props and content are part of the entity that merges see. */
+  public static boolean countsRemains(List<Version> stored) {
+    return Remains.areIn(stored.getFirst()) || isMarked(stored);
+  }
+
+  /** The value of the header that merges see. */
+  public static ByteString header(List<Version> stored) {
+    ByteString own = Remains.uncollected(stored.getFirst()).getValue();
+    if (!isMarked(stored) || !Remains.areIn(stored.getLast())) {
+      return own;
+    }
+    Value former = Protos.parse(Value.parser(), Remains.value(stored.getLast().getRemains()));
+    Header both = Protos.parse(Header.parser(), former.getData().concat(own));
+    return Records.headerValue(both.getType(), both.getPropsList());
+  }
+
+  /** What a put writes besides the new entity, if the stored header is remains. */
+  public static List<Version> records(String id, List<Version> stored) {
+    Version header = stored.getFirst();
+    Version former =
+        Records.of(Keys.prop(id, FORMER_HEADER), Value.newBuilder().setData(header(stored)).build())
+            .toBuilder()
+            .setStamp(Remains.writtenAt(header))
+            .build();
+    return List.of(
+        Records.of(Keys.prop(id, MARK), ByteString.EMPTY),
+        Remains.of(former, Remains.since(header.getRemains())));
+  }
+
+  /** A mark that was collected does not count for an entity that was created after it. */
+  private static boolean isMarked(List<Version> stored) {
+    Version header = stored.getFirst();
+    Version mark = stored.get(1);
+    return header.hasValue() ? mark.hasValue() : Remains.areIn(header) && Remains.areIn(mark);
+  }
+
+  public static boolean isMark(ByteString key) {
+    return key.equals(Keys.prop(Keys.entity(key), MARK));
+  }
+}

@@ -1,0 +1,143 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.draw;
+import static org.branchgraph.sim.collector.Scene.entities;
+import static org.branchgraph.sim.collector.Scene.present;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.Entity;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An open transaction sees its whole snapshot, and keeps what it has read. */
+class HoldsTest {
+  /** For how long the collector waits for transactions that are newer than its flags. */
+  static final long WAIT_MILLIS = 600_000;
+
+  @Test
+  void passBetweenTwoReadsTakesNeitherEntity() {
+    Scene.play(
+        scene -> {
+          flag(scene, "a", "b");
+          SimTransaction tx = scene.world.seed() % 2 == 0 ? scene.main.weak() : scene.main.strong();
+          present(tx, "a");
+          scene.collect();
+          tx.link("root", "to", present(tx, "b").getId());
+          tx.commit();
+          assertThat(entities(scene.main)).contains("b");
+        });
+  }
+
+  @Test
+  void whatIsReadDuringAShortCutIsHeldHoweverOldItsFlag() {
+    Scene.play(
+        scene -> {
+          SimTransaction older = scene.main.strong();
+          draw(scene.main, "a");
+          present(older, "root");
+          scene.age();
+          assertThat(scene.collect().getDeferred()).isOne();
+          SimNode remote = notCoordinating(scene);
+          scene.world.sleep(WAIT_MILLIS + 1000);
+          SimTransaction tx = scene.cluster.client(remote).branch("main").weak();
+          present(tx, "root");
+          scene.world.sleep(2000);
+          scene.cluster.isolate(List.of(remote));
+          present(tx, "a");
+          scene.world.network().heal();
+          scene.cluster.awaitHealthy();
+          older.rollback();
+          scene.collect();
+          tx.link("root", "to", "a");
+          tx.commit();
+          assertThat(entities(scene.main)).containsExactly("a");
+        });
+  }
+
+  @Test
+  void nodeThatIsCutOffForLongKeepsWhatItsTransactionsHaveRead() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "a>b");
+          SimNode remote = notCoordinating(scene);
+          SimTransaction tx = scene.cluster.client(remote).branch("main").strong();
+          present(tx, "a");
+          scene.cluster.isolate(List.of(remote));
+          scene.world.sleep(WAIT_MILLIS + 200_000);
+          Scene others = scene.without(remote);
+          others.collect();
+          assertThat(entities(others.main)).containsExactly("a", "b");
+          scene.world.network().heal();
+          scene.cluster.awaitHealthy();
+          tx.link("root", "to", present(tx, "b").getId());
+          tx.commit();
+        });
+  }
+
+  @Test
+  void deadNodeIsGivenUpOnceItIsRetired() {
+    Scene.play(
+        1,
+        SimSpec.of(4).withRetention(Scene.RETENTION_MILLIS),
+        scene -> {
+          SimNode dead = notCoordinating(scene);
+          Scene others = scene.without(dead);
+          draw(others.main, "a");
+          dead.crash();
+          scene.world.sleep(200_000);
+          assertThat(others.collect().getDeferred()).isOne();
+          scene.cluster.retire(dead);
+          scene.world.sleep(160_000);
+          others.collect();
+          assertThat(entities(others.main)).isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("no pardon can be sent, and the sweep does not ask the node again")
+  void cutBetweenTheFenceAndTheDeletionLosesNothingThatWasRead() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          draw(scene.main, "a");
+          scene.age();
+          SimNode remote = notCoordinating(scene);
+          Scene others = scene.without(remote);
+          List<Entity> read = new ArrayList<>();
+          Runnable cutAndRead =
+              () -> {
+                SimTransaction tx = scene.cluster.client(remote).branch("main").weak();
+                present(tx, "root");
+                scene.world.sleep(2000);
+                scene.cluster.isolate(List.of(remote));
+                ClientError.codeOf(() -> read.add(present(tx, "a")));
+              };
+          others.sweep(scene.cluster.leaderOf(1), others.main, List.of("a"), cutAndRead);
+          assertThat(entities(others.main)).containsAll(Lists.transform(read, Entity::getId));
+        });
+  }
+
+  private static SimNode notCoordinating(Scene scene) {
+    return scene.cluster.node(scene.cluster.node(0).equals(scene.cluster.leaderOf(1)) ? 1 : 0);
+  }
+
+  /** Leaves the entities flagged, by a pass that was deferred. */
+  private static void flag(Scene scene, String... ids) {
+    draw(scene.main, ids);
+    SimTransaction older = scene.main.strong();
+    present(older, "root");
+    scene.age();
+    assertThat(scene.collect().getDeferred()).isEqualTo(ids.length);
+    older.rollback();
+  }
+}
