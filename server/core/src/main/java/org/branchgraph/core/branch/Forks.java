@@ -24,6 +24,7 @@ import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -32,6 +33,10 @@ import org.branchgraph.core.view.Views;
 /** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
 record Forks(Gateway gateway) {
   private static final int FORKS_MAX = 20_000;
+
+  /** An erased branch keeps its id for five minutes. The fifth is for clocks that differ. */
+  private static final long ID_FREE_MIN = 4 * 60 * Stamps.SECOND;
+
   private static final int QUICK_FORKS_MAX = 1000;
 
   Receipt fork(Caller caller, ForkRequest request, Deadline deadline) {
@@ -54,8 +59,10 @@ record Forks(Gateway gateway) {
     if (parent.getMirror()) {
       ForeignStamps.overtake(gateway, point.stamp(), deadline);
     }
+    long idFreeSince = gateway.ages().ago(ID_FREE_MIN);
     Branch fork =
         Branch.newBuilder()
+            .setIdFreeSince(idFreeSince > point.stamp() ? idFreeSince : 0)
             .setOwner(caller.user())
             .setParent(parent.getId())
             .setForkedAt(point.stamp())

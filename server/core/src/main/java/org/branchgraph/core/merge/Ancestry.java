@@ -61,13 +61,22 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
     Map<GlobalBranch, Long> held = descents.held(view);
     for (Version marker : markers(side, branches)) {
       GlobalSnapshot merged = Markers.read(marker, descents);
-      held.merge(GlobalBranch.of(merged), merged.getStamp(), Math::max);
+      if (!isOfEarlierBranch(merged)) {
+        held.merge(GlobalBranch.of(merged), merged.getStamp(), Math::max);
+      }
     }
     return held;
   }
 
   Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
     return held(view, Side.of(gateway, view, deadline), branches);
+  }
+
+  /** Whether the branch that has the snapshot's id now had no commit of its own by then. */
+  boolean isOfEarlierBranch(GlobalSnapshot snapshot) {
+    Branch branch = gateway.catalog().view().branch(descents().localId(snapshot));
+    return branch != null
+        && snapshot.getStamp() <= Math.max(branch.getForkedAt(), branch.getIdFreeSince());
   }
 
   /** The last stamp at which the view may have merged any of the branches; 0 if it never has. */

@@ -84,7 +84,7 @@ final class MergeBase {
     one.forEach(
         (branch, stamp) -> {
           GlobalSnapshot common = branch.at(Math.min(stamp, other.getOrDefault(branch, 0L)));
-          if (common.getStamp() > 0 && !stored.isOfEarlierBranch(common)) {
+          if (common.getStamp() > 0 && !ancestry.isOfEarlierBranch(common)) {
             candidates.add(common);
           }
         });

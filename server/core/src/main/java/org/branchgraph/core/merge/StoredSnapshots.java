@@ -45,12 +45,6 @@ final class StoredSnapshots {
     return erasable ? retained.isPinned(branch, stamp) : retained.holds(branch, stamp);
   }
 
-  /** Whether it is of an earlier branch that had the id of one that is here now. */
-  boolean isOfEarlierBranch(GlobalSnapshot snapshot) {
-    Branch branch = catalog.branch(descents.localId(snapshot));
-    return branch != null && snapshot.getStamp() <= branch.getForkedAt();
-  }
-
   String describe(GlobalSnapshot snapshot) {
     String branch =
         branchesOf(snapshot)

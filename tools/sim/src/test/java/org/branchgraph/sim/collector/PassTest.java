@@ -19,6 +19,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a pass takes, and what it leaves. */
 class PassTest {
@@ -334,6 +335,20 @@ class PassTest {
           scene.age();
           assertThat(scene.pass(false).getProblem()).contains("cycle");
           assertThat(entities(scene.main)).hasSize(700).doesNotContain("a", "b");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a sweep holds all ids of a cycle in memory")
+  void cycleWhoseIdsDoNotFitInMemoryGoes() {
+    Scene.play(
+        1,
+        Scene.SPEC.withRules(rules -> rules.setCollectorBytes(60_000)),
+        scene -> {
+          draw(scene.main, chain(LONG_NAME, 700) + ">" + LONG_NAME + 0);
+          scene.age();
+          scene.pass(false);
+          assertThat(entities(scene.main)).isEmpty();
         });
   }
 

@@ -15,6 +15,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge ends, whatever goes on beside it. */
 class MergeProgressTest {
@@ -100,6 +101,29 @@ class MergeProgressTest {
           site.populate("study", "s", 1);
           assertThat(merges.merge("study", "main").getEntities()).isOne();
           site.assertSound();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a large merge holds its target for as long as it is written")
+  void targetOfALargeMergeTakesCommitsMeanwhile() {
+    Site.play(
+        1,
+        site -> {
+          site.branch("main").fork("study");
+          site.populate("study", "r", 1000);
+          site.world.network().setDelay(1, 100);
+          Merges merges = new Merges(site);
+          Promise<MergeResult> merge =
+              site.world
+                  .lane()
+                  .spawn(() -> merges.run(merges.request("study", "main").setPieceRecords(2)));
+          while (!merge.isDone()) {
+            SimTransaction tx = site.branch("main").weak();
+            tx.create("own" + site.world.millis(), "Note", Map.of());
+            tx.commit();
+            site.world.sleep(1000);
+          }
         });
   }
 }
