@@ -47,7 +47,7 @@ final class Reroutes {
   private static final int LINKS_MAX = 1_000;
 
   /** The ids that a prop's value may stand for in the base, the source and the target. */
-  private record Naming(List<Set<String>> bySnapshot) {}
+  private record Naming(List<Set<String>> bySnapshot, boolean inConflict) {}
 
   private final Sides sides;
   private final Conflicts conflicts;
@@ -94,7 +94,7 @@ final class Reroutes {
     List<List<Naming>> named = new ArrayList<>();
     List<Span> spans = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
-      named.add(namedInConflict(states.get(0).next(), states.get(1).next(), states.get(2).next()));
+      named.add(namings(states.get(0).next(), states.get(1).next(), states.get(2).next()));
       spans.add(Spans.entity(ids.get(i), Part.OUT, named.get(i).isEmpty() ? Part.OUT : Part.IN));
     }
     var links =
@@ -113,12 +113,14 @@ final class Reroutes {
   }
 
   /**
-   * The links that follow one of the props: each snapshot has just those that its value names. An
-   * id that is the entity's own, or nobody's, stands for no link.
+   * The links that follow a prop in conflict, and no other. They follow it if each snapshot has
+   * just those that its value names. An id that is the entity's own, or nobody's, stands for no
+   * link.
    */
   private Set<ByteString> following(
       String id, List<Naming> props, List<Map<ByteString, ByteString>> snapshots) {
     Set<ByteString> following = new HashSet<>();
+    Set<ByteString> explained = new HashSet<>();
     for (Naming prop : props) {
       Set<String> ends =
           prop.bySnapshot().stream()
@@ -142,11 +144,13 @@ final class Reroutes {
           links.addAll(here);
         }
         if (allNamed && !links.isEmpty() && noneExists(unlinked)) {
-          links.stream().filter(Reroutes::isImported).forEach(following::add);
+          links.stream()
+              .filter(Reroutes::isImported)
+              .forEach((prop.inConflict() ? following : explained)::add);
         }
       }
     }
-    return following;
+    return Sets.difference(following, explained);
   }
 
   private boolean noneExists(Set<String> ids) {
@@ -197,8 +201,8 @@ final class Reroutes {
     }
   }
 
-  /** For each prop that the sides have changed differently. */
-  private static List<Naming> namedInConflict(
+  /** For each prop that has changed, if the sides have changed any differently. */
+  private static List<Naming> namings(
       @Nullable EntityState base, @Nullable EntityState source, @Nullable EntityState target) {
     List<Naming> named = new ArrayList<>();
     if (source != null && target != null) {
@@ -206,7 +210,9 @@ final class Reroutes {
       Map<String, Value> ours = Records.byName(source.getPropsList());
       Map<String, Value> theirs = Records.byName(target.getPropsList());
       for (String name : Sets.union(ours.keySet(), theirs.keySet())) {
-        if (Stream.of(before, ours, theirs).map(props -> props.get(name)).distinct().count() == 3) {
+        long values =
+            Stream.of(before, ours, theirs).map(props -> props.get(name)).distinct().count();
+        if (values > 1) {
           named.add(
               new Naming(
                   Stream.of(before, ours, theirs)
@@ -214,11 +220,12 @@ final class Reroutes {
                           props ->
                               ids(props.getOrDefault(name, Value.getDefaultInstance()))
                                   .collect(Collectors.toSet()))
-                      .toList()));
+                      .toList(),
+                  values == 3));
         }
       }
     }
-    return named;
+    return named.stream().anyMatch(Naming::inConflict) ? named : List.of();
   }
 
   private static Stream<String> ids(Value value) {

@@ -93,7 +93,7 @@ class MergeReroutesTest {
               .fork("study")
               .write(
                   tx -> {
-                    tx.set("1", Map.of("order", 2));
+                    tx.set("1", Map.of("order", site.world.seed() % 2 == 0 ? 2 : 5));
                     tx.link("4", "flows", "1", "0", Map.of());
                   });
           site.branch("main")
