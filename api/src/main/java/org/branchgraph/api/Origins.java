@@ -5,6 +5,9 @@ import java.util.regex.Pattern;
 
 /** Names that mirrors go under, which both ends of a sync must agree on. */
 public final class Origins {
+  /** Where the command of release 0.2.0 loads any backup. */
+  public static final String OLD_RESTORING = "restoring";
+
   private static final Pattern RESTORING = Pattern.compile("restoring(-[0-9a-f]{16})?");
 
   private Origins() {}

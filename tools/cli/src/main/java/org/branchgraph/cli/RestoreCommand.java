@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -28,14 +29,17 @@ final class RestoreCommand extends BulkCommand {
   }
 
   @Override
-  void run(Database db) {
+  void run(Database db) throws IOException {
     requireEmpty(db.branch("main"));
     List<Manifest> manifests =
         folders.stream().flatMap(folder -> new BackupFolder(folder).manifest().stream()).toList();
     Transfer transfer = new Transfer(output);
-    Restore restore = Restore.of(folders, manifests);
-    requireListed(restore);
-    Restore.Result result = restore.into(db::call, Transfer.workers(), transfer::progress);
+    Restore.Result result;
+    try (RecutFiles recut = new RecutFiles()) {
+      Restore restore = Restore.of(folders, recut::of, manifests);
+      requireListed(restore);
+      result = restore.into(db::call, Transfer.workers(), transfer::progress);
+    }
     RestoreResult restored = result.restored();
     if (manifests.stream().allMatch(each -> each.getBranchesCount() == 0)) {
       output.progress("These files have no manifest, so no tags, protection or times to live.");

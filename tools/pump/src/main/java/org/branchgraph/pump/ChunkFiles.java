@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -62,14 +63,16 @@ final class ChunkFiles {
   }
 
   /** The chunks in the files and folders, grouped so that bases tend to come first. */
-  static List<List<StoredChunk>> inWaves(List<Path> paths) {
+  static List<List<StoredChunk>> inWaves(List<Path> paths, Function<Path, List<Path>> standIns) {
     try {
       Map<String, List<StoredChunk>> waves = new TreeMap<>();
       for (Path path : paths) {
         for (Path file : filesOf(path)) {
           Matcher order = ORDER.matcher(file.getFileName().toString());
           String wave = order.matches() ? order.group(1) + order.group(2) : "";
-          waves.computeIfAbsent(wave, unused -> new ArrayList<>()).add(StoredChunk.of(file));
+          for (Path standIn : standIns.apply(file)) {
+            waves.computeIfAbsent(wave, unused -> new ArrayList<>()).add(StoredChunk.of(standIn));
+          }
         }
       }
       return List.copyOf(waves.values());

@@ -50,7 +50,7 @@ public final class Partner {
 
   /** Applies chunk files, and folders of them, and publishes what can be. */
   public Applied applyFiles(List<Path> paths, Workers workers, Consumer<Moved> progress) {
-    return applyWaves(ChunkFiles.inWaves(paths), Map.of(), workers, progress);
+    return applyWaves(ChunkFiles.inWaves(paths, List::of), Map.of(), workers, progress);
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
@@ -47,10 +48,15 @@ public final class Restore {
     picks = RunChains.pick(manifest, chunks.keySet());
   }
 
-  /** From chunk files, and folders of them. */
-  public static Restore of(List<Path> paths, List<Manifest> manifests) {
+  /**
+   * From chunk files, and folders of them.
+   *
+   * @param standIns for each file, itself or the files to load in its place
+   */
+  public static Restore of(
+      List<Path> paths, Function<Path, List<Path>> standIns, List<Manifest> manifests) {
     return new Restore(
-        ChunkFiles.inWaves(paths).stream().flatMap(List::stream).toList(), manifests);
+        ChunkFiles.inWaves(paths, standIns).stream().flatMap(List::stream).toList(), manifests);
   }
 
   /** That of the newest backup that it takes a branch from. */

@@ -45,7 +45,9 @@ final class ChunkFormat {
   private static final int BYTES_PER_RECORD = 400;
 
   /** Room for the largest record that a transaction can write. */
-  private static final int CARGO_BYTES_MAX = Limits.TRANSACTION_BYTES_MAX + (16 << 20);
+  static final int CARGO_BYTES_MAX = Limits.TRANSACTION_BYTES_MAX + (16 << 20);
+
+  static final int FRAME_HEADER_BYTES_MAX = 18;
 
   private ChunkFormat() {}
 
@@ -67,6 +69,10 @@ final class ChunkFormat {
 
   /** Leaves the cargo packed. The label names the chunk in errors. */
   static Chunk read(ByteString bytes, String label) {
+    return read(bytes, label, CARGO_BYTES_MAX);
+  }
+
+  static Chunk read(ByteString bytes, String label, int cargoBytesMax) {
     if (!ChunkHead.begins(bytes)) {
       throw INVALID_ARGUMENT.because(label + " is no chunk; `sync --export` writes them");
     }
@@ -85,7 +91,7 @@ final class ChunkFormat {
       long size = cargoBytes(chunk);
       if (!Bounds.span(Ranges.of(Span.of(chunk.getSpan()))).toMessage().equals(chunk.getSpan())
           || size < 0
-          || size > CARGO_BYTES_MAX) {
+          || size > cargoBytesMax) {
         throw INVALID_ARGUMENT.because("its range or size is impossible");
       }
       return chunk;
@@ -102,8 +108,9 @@ final class ChunkFormat {
   /** The size of the cargo once unpacked. */
   static long cargoBytes(Chunk chunk) {
     ByteString cargo = chunk.getCargo();
-    int frameHeaderMax = 18;
-    byte[] header = cargo.substring(0, Math.min(frameHeaderMax, cargo.size())).toByteArray();
+
+    byte[] header =
+        cargo.substring(0, Math.min(FRAME_HEADER_BYTES_MAX, cargo.size())).toByteArray();
     return header.length == 0 ? -1 : Zstd.getFrameContentSize(header);
   }
 

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.ApplyResult;
+import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Names;
@@ -132,6 +133,11 @@ final class Inbox {
       int index = parcels.size();
       String label = index < request.getLabelsCount() ? request.getLabels(index) : "a chunk";
       Chunk chunk = ChunkFormat.read(bytes, label);
+      if (chunk.getRun().getOfBackup() && origin.equals(Origins.OLD_RESTORING)) {
+        throw INVALID_ARGUMENT.because(
+            label
+                + " is of a backup that this command would misread; restore it with a newer release");
+      }
       if (index < request.getNamesCount()) {
         Run.Builder renamed = chunk.getRun().toBuilder().setName(request.getNames(index));
         chunk = chunk.toBuilder().setRun(renamed).build();

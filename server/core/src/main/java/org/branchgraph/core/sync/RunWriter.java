@@ -88,7 +88,9 @@ final class RunWriter {
     if (!records.isEmpty()) {
       List<Version> stored =
           lookups.inTurn(() -> readBack(span, records, writer.put(records, deadline), deadline));
-      verify(stored, cargo, deadline);
+      if (!cargo.getRecut()) {
+        verify(stored, cargo, deadline);
+      }
       List<Trail> held = hashed(withHashes(Trail.of(counted(stored, deadline))), deadline);
       List<Trail.HashStep> steps =
           gateway.lane().offload(() -> Trail.hashSteps(held, run.getStopsList())).await();

@@ -2,6 +2,7 @@ package org.branchgraph.sim.sync;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.History.play;
 
 import com.google.protobuf.ByteString;
@@ -10,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Origins;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -219,6 +222,20 @@ class RestoredPastTest {
           restored.backUp();
           restored.restored("again").merge("y", "x");
           restored.merge("y", "x");
+        });
+  }
+
+  @Test
+  void commandOfTheLastReleaseIsRefusedABackupThatItWouldMisread() {
+    Pair.play(
+        1,
+        pair -> {
+          List<ByteString> chunks = new ArrayList<>();
+          pair.pump.backup(List.of("*"), 0, moved -> {}, (wave, c) -> chunks.add(c.bytes()));
+          Partner old = new Partner(pair.target.client.remote(), Origins.OLD_RESTORING);
+
+          assertThatThrownBy(() -> old.apply(chunks)).hasMessageContaining("newer release");
+          assertThat(old.apply(pair.export(0, 0, "main").chunks())).hasSize(1);
         });
   }
 

@@ -1,8 +1,8 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -39,7 +39,10 @@ class RoundTripTest {
         24,
         world -> {
           List<String> steps = new ArrayList<>();
-          assertThatCode(() -> play(world, steps)).as(steps::toString).doesNotThrowAnyException();
+          Throwable failure = catchThrowable(() -> play(world, steps));
+          if (failure != null) {
+            throw new AssertionError(failure.getMessage() + "\nafter " + steps, failure);
+          }
         });
   }
 
@@ -130,7 +133,9 @@ class RoundTripTest {
     inOriginal.forEach(
         (merge, result) -> {
           if (!result.startsWith(REFUSED)) {
-            assertThat(inHeir.get(merge)).as(merge).isEqualTo(result);
+            assertThat(inHeir.get(merge))
+                .withFailMessage("%s gives %s in place of %s", merge, inHeir.get(merge), result)
+                .isEqualTo(result);
           }
         });
   }
