@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -81,10 +81,13 @@ final class Absences {
     /** Whether the layer is a copy of one of the side's own, at a stamp that this has not kept. */
     private static boolean isForgotten(CatalogView catalog, View side, Layer layer) {
       Descents descents = new Descents(catalog);
-      int original = descents.localId(descents.name(layer.id(), layer.stamp()));
-      return original != layer.id()
-          && Delta.layerOf(side, original) != null
-          && !new Retained(catalog).holds(Snapshots.branch(catalog, original), layer.stamp());
+      GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
+      // A restored branch is as much its own as the original was.
+      return side.layers().stream()
+          .filter(
+              own -> own.id() != layer.id() && descents.name(own.id(), layer.stamp()).equals(name))
+          .map(own -> Snapshots.branch(catalog, own.id()))
+          .anyMatch(own -> !own.getMirror() && !new Retained(catalog).holds(own, layer.stamp()));
     }
   }
 

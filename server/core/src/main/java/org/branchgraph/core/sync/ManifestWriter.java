@@ -34,8 +34,7 @@ final class ManifestWriter {
   private final Queue<Integer> withoutBases = new ArrayDeque<>();
   private final Set<Snapshot> kept = new LinkedHashSet<>();
 
-  ManifestWriter(
-      CatalogView catalog, List<NamedSnapshot> goals, MirroredMerges mirrored, long now) {
+  ManifestWriter(CatalogView catalog, List<NamedSnapshot> goals, List<BasePin> mirrored, long now) {
     ages = Ages.at(catalog, now);
     this.catalog = catalog;
     // A mirror's stamps are another cluster's.
@@ -54,7 +53,7 @@ final class ManifestWriter {
         byTarget.put(pin.target(), pin);
       }
     }
-    mirrored.bases(catalog).forEach(pin -> byTarget.put(pin.target(), pin));
+    mirrored.forEach(pin -> byTarget.put(pin.target(), pin));
     while (!withoutBases.isEmpty()) {
       int id = withoutBases.remove();
       byTarget.get(id).forEach(this::addBase);

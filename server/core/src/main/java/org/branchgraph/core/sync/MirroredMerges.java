@@ -1,13 +1,17 @@
 package org.branchgraph.core.sync;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Retained;
@@ -50,32 +54,43 @@ final class MirroredMerges {
     return !unread.isEmpty();
   }
 
-  /** Those whose bases some copy has. */
-  List<BasePin> bases(CatalogView catalog) {
+  /** Those whose bases this cluster has, in a copy or in a branch of its own. */
+  List<BasePin> bases(CatalogView catalog, Retained retained) {
     if (markers.values().stream().allMatch(List::isEmpty)) {
       return List.of();
     }
     Descents descents = new Descents(catalog);
-    Map<GlobalSnapshot, Integer> holders = new HashMap<>();
-    Retained retained = new Retained(catalog);
-    for (Branch copy : catalog.branches().filter(Branch::getMirror).toList()) {
-      boolean erasable = copy.getDeletedAt() != 0 && copy.getDeletedAt() < catalog.horizon();
-      copy.getPublishedList().stream()
-          .map(Published::getStamp)
-          .filter(stamp -> !erasable || retained.isPinned(copy, stamp))
-          .forEach(stamp -> holders.putIfAbsent(descents.name(copy.getId(), stamp), copy.getId()));
+    ListMultimap<GlobalBranch, Branch> branches = ArrayListMultimap.create();
+    for (Branch branch : catalog.branches().toList()) {
+      descents
+          .own(branch, Long.MAX_VALUE)
+          .forEach(end -> branches.put(GlobalBranch.of(end), branch));
     }
     List<BasePin> bases = new ArrayList<>();
     markers.forEach(
         (target, ofTarget) -> {
           for (Version marker : ofTarget.reversed()) {
             GlobalSnapshot merged = Markers.read(marker, descents);
-            Integer holder = holders.get(merged);
-            if (holder != null) {
-              bases.add(new BasePin(holder, merged.getStamp(), target, marker.getStamp()));
-            }
+            long stamp = merged.getStamp();
+            branches.get(GlobalBranch.of(merged)).stream()
+                .filter(
+                    each -> stamp > each.getForkedAt() && isStored(catalog, retained, each, stamp))
+                .filter(each -> descents.name(each.getId(), stamp).equals(merged))
+                .min(Comparator.comparing(Branch::getMirror))
+                .ifPresent(
+                    each -> bases.add(new BasePin(each.getId(), stamp, target, marker.getStamp())));
           }
         });
     return bases;
+  }
+
+  /** A deleted branch stays only for its forks and merges, and else could go during the backup. */
+  private static boolean isStored(
+      CatalogView catalog, Retained retained, Branch branch, long stamp) {
+
+    return retained.holds(branch, stamp)
+        && (branch.getDeletedAt() == 0
+            || !retained.forkPoints(branch).isEmpty()
+            || !catalog.rows(Table.PINS, branch.getId() + Pins.MERGE).isEmpty());
   }
 }

@@ -27,6 +27,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Retained;
@@ -79,8 +80,9 @@ final class Source {
     MirroredMerges mirrored = new MirroredMerges();
     // A base may lie in another mirror, which has bases of its own.
     for (boolean more = request.getBackup(); more; ) {
+      List<BasePin> bases = mirrored.bases(catalog, new Retained(catalog));
       List<Branch> mirrors =
-          new ManifestWriter(catalog, goals, mirrored, gateway.clock().now()).mirrors();
+          new ManifestWriter(catalog, goals, bases, gateway.clock().now()).mirrors();
       more = mirrored.read(gateway, catalog, mirrors, deadline);
     }
     return Retries.update(
@@ -150,7 +152,9 @@ final class Source {
       SyncPlan.Builder plan) {
     CatalogView catalog = update.unguarded();
     List<NamedSnapshot> goals = plan.getGoalsList();
-    ManifestWriter listed = new ManifestWriter(catalog, goals, mirrored, gateway.clock().now());
+    ManifestWriter listed =
+        new ManifestWriter(
+            catalog, goals, mirrored.bases(catalog, retained), gateway.clock().now());
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner = new BackupPlanner(catalog, retained, earlier, goals, listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();

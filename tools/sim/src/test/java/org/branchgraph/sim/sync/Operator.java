@@ -34,14 +34,19 @@ final class Operator {
   private final Pump pump;
   private final List<String> steps;
   private final List<Long> stamps = new ArrayList<>();
+  private final boolean makesGarbage;
+  private final boolean sends;
   private long lastExport;
 
-  Operator(World world, String name, List<String> steps) {
+  /** Without garbage it keeps every entity, and one that does not send only takes syncs. */
+  Operator(World world, String name, List<String> steps, boolean makesGarbage, boolean sends) {
+    this.makesGarbage = makesGarbage;
+    this.sends = sends;
     this.world = world;
     this.steps = steps;
     site = new Site(world, SimSpec.of(1).withRetention(20_000).named(name));
     pump = new Pump(site.client.remote(), site.workers);
-    stamps.add(site.scramble("main", 10));
+    edit("main", 10);
   }
 
   static Consumer<Moved> dyingAfter(int chunks) {
@@ -59,8 +64,8 @@ final class Operator {
     long past =
         world.pick(world.chance(0.6) ? NO_STAMP : stamps.reversed().stream().limit(8).toList());
     String sent = world.pick(List.of(own, "*"));
-    switch (world.random().nextInt(20)) {
-      case 0, 1, 2, 3 -> attempt("edit", own, () -> stamps.add(site.scramble(own, 3)));
+    switch (world.random().nextInt(sends ? 20 : 16)) {
+      case 0, 1, 2, 3 -> attempt("edit", own, () -> edit(own, 3));
       case 4 -> attempt("enlarge", own, () -> enlarge(own));
       case 5, 6, 7 ->
           attempt(
@@ -96,9 +101,13 @@ final class Operator {
     }
   }
 
+  private void edit(String branch, int edits) {
+    stamps.add(site.scramble(branch, edits, !makesGarbage));
+  }
+
   /** Two such versions are more than a chunk holds. */
   private void enlarge(String branch) {
-    if (world.seed() % 8 == 0) {
+    if (world.seed() % 9 == 0) {
       Map<String, String> props = Map.of("series", steps.size() + "x".repeat(2 << 20));
       stamps.add(site.branch(branch).write(tx -> tx.set("root", props)));
     }

@@ -46,9 +46,19 @@ class RoundTripTest {
         });
   }
 
+  private static boolean hasGarbage(World world) {
+    return world.seed() % 2 == 0;
+  }
+
+  private static boolean isTwoWay(World world) {
+    return world.seed() % 4 >= 2;
+  }
+
   private static void play(World world, List<String> steps) {
     List<Operator> both =
-        List.of(new Operator(world, "home", steps), new Operator(world, "lab", steps));
+        List.of(
+            new Operator(world, "home", steps, hasGarbage(world), true),
+            new Operator(world, "lab", steps, hasGarbage(world), isTwoWay(world)));
     List<List<Chain>> chains = List.of(new ArrayList<>(), new ArrayList<>());
     for (int step = 0; step < 100; step++) {
       int side = world.random().nextInt(2);
@@ -62,7 +72,9 @@ class RoundTripTest {
       Operator operator = both.get(side);
       Chain last = backUp(operator, chains.get(side));
       Site heir = restore(operator, last, "last" + side);
-      assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
+      if (!last.merges().isEmpty()) {
+        assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
+      }
       restore(operator, world.pick(chains.get(side)), "any" + side);
       operator.site.assertSound();
     }
@@ -72,7 +84,7 @@ class RoundTripTest {
     Site site = operator.site;
     World world = site.world;
     Chain before =
-        earlier.isEmpty() || world.chance(0.1)
+        earlier.isEmpty() || world.chance(hasGarbage(world) ? 0.4 : 0.1)
             ? null
             : world.chance(0.2) ? world.pick(earlier) : earlier.getLast();
     long since = before == null ? 0 : before.manifests().getLast().getStamp();
@@ -91,7 +103,9 @@ class RoundTripTest {
     Map<String, String> snapshots = snapshots(site, stamp);
     Map<String, String> merges = merges(site, site.ownBranchNames());
     boolean swept = !snapshots.equals(snapshots(site, 0));
-    earlier.add(new Chain(manifests, chunks, snapshots, swept ? Map.of() : merges));
+    // See RestoredMergesTest, which has the cases that are left out here.
+    boolean oldRemains = hasGarbage(world) && since != 0;
+    earlier.add(new Chain(manifests, chunks, snapshots, swept || oldRemains ? Map.of() : merges));
     return earlier.getLast();
   }
 
@@ -100,7 +114,7 @@ class RoundTripTest {
     Site heir = new Site(operator.site.world, operator.site.cluster.spec().named(name));
     assertThat(heir.restore(chain.chunks(), chain.manifests()).getLostTagsList()).isEmpty();
     assertThat(snapshots(heir, 0)).isEqualTo(chain.snapshots());
-    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges());
+    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), isTwoWay(heir.world));
     heir.assertSound();
     return heir;
   }
@@ -112,29 +126,21 @@ class RoundTripTest {
     Map<String, String> inOriginal = merges(original, mirrors);
     boolean swept =
         !studies.equals(snapshots(partner, 0)) || !last.snapshots().equals(snapshots(original, 0));
-    if (!swept && !inHeir.equals(inOriginal)) {
-      // A backup has no base that only retention keeps.
-      original.age();
-      original.world.sleep(180_000);
-      original.age();
-      merges(original, mirrors)
-          .forEach(
-              (merge, result) -> {
-                if (result.startsWith(REFUSED)
-                    && inHeir.getOrDefault(merge, "").startsWith(REFUSED)) {
-                  inOriginal.remove(merge);
-                }
-              });
-      assertSameMerges(inHeir, inOriginal);
+    if (!swept) {
+      assertSameMerges(inHeir, inOriginal, true);
     }
   }
 
-  private static void assertSameMerges(Map<String, String> inHeir, Map<String, String> inOriginal) {
+  /** A base that only retention or a mirror holds is in no backup, and a merge may say so. */
+  private static void assertSameMerges(
+      Map<String, String> inHeir, Map<String, String> inOriginal, boolean mayLackBase) {
     inOriginal.forEach(
         (merge, result) -> {
-          if (!result.startsWith(REFUSED)) {
-            assertThat(inHeir.get(merge))
-                .withFailMessage("%s gives %s in place of %s", merge, inHeir.get(merge), result)
+          String restored = String.valueOf(inHeir.get(merge));
+          if (!result.startsWith(REFUSED)
+              && !(mayLackBase && restored.contains("is no longer stored"))) {
+            assertThat(restored)
+                .withFailMessage("%s gives %s in place of %s", merge, restored, result)
                 .isEqualTo(result);
           }
         });

@@ -148,6 +148,10 @@ final class Site {
 
   /** Commits random edits that the branch accepts. */
   long scramble(String name, int edits) {
+    return scramble(name, edits, false);
+  }
+
+  long scramble(String name, int edits, boolean keepAll) {
     Dice dice = new Dice(world, Stream.concat(Stream.of("root"), IDS.stream()).toList());
     return branch(name)
         .write(
@@ -159,6 +163,11 @@ final class Site {
                   tx.edit(edit);
                   done++;
                 }
+              }
+              if (keepAll) {
+                graph.entities().keySet().stream()
+                    .filter(id -> !id.equals("root"))
+                    .forEach(id -> tx.edit(Edit.newBuilder().setKeep(id).build()));
               }
             });
   }

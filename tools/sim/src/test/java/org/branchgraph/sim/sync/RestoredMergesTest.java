@@ -1,0 +1,119 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.sync.History.play;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.MergeConflict;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Merges whose bases or remains a backup does not get from the catalog's pins. */
+class RestoredMergesTest {
+  @Test
+  void whatWasCollectedSinceAForgottenBaseIsNotTakenForDeleted() {
+    play(
+        2,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.site.forgetPartners();
+          home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1"));
+          home.age();
+          lab.sync("study", home, "lab");
+          home.fork("lab/study", "review");
+          home.backUp();
+
+          List<MergeConflict> doubts = conflicts(home, "main", "review");
+          assertThat(doubts).extracting(MergeConflict::getId).containsExactly("r1");
+          assertThat(conflicts(home.restored("restored"), "main", "review")).isEqualTo(doubts);
+        });
+  }
+
+  @Test
+  void ownSnapshotThatAMirrorsSourceMergedStaysABase() {
+    play(
+        2,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.set("wet", "r0", 7);
+          home.sync("wet", lab, "basin");
+          lab.merge("basin/wet", "study");
+          lab.sync("study", home, "lab");
+          home.fork("lab/study", "review");
+          home.set("wet", "r0", 8);
+          home.site.forgetPartners();
+          home.backUp();
+
+          home.restored("restored").merge("wet", "review");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A chain of backups keeps remains that the original has pruned since")
+  void idThatWasCollectedLongAgoAndMadeAgainOnBothSidesMergesAsInTheOriginal() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          site.branch("main").write(tx -> tx.create("dam", "Dam", Map.of()));
+          while (site.graph("main").entities().containsKey("dam")) {
+            site.world.sleep(1000);
+            site.client.collect(false);
+          }
+          home.backUp();
+          home.age();
+          home.fork("main", "wet");
+          ImmutableMap.of("main", "Dam", "wet", "Weir")
+              .forEach(
+                  (branch, type) ->
+                      site.branch(branch)
+                          .write(
+                              tx -> {
+                                tx.create("dam", type, Map.of());
+                                tx.link("root", "has", "dam");
+                              }));
+          home.backUp();
+
+          assertThat(conflicts(home.restored("restored"), "wet", "main"))
+              .isEqualTo(conflicts(home, "wet", "main"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A base that only retention or a mirror holds is in no backup")
+  void studyThatMergedAScenarioWhichWasThenDeletedUnmergedComesHome() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.set("main", "r0", 7);
+          home.fork("main", "wet");
+          home.set("main", "r0", 8);
+          home.sync("main", lab, "basin");
+          home.sync("wet", lab, "basin");
+          lab.merge("basin/wet", "study");
+          home.delete("wet");
+          home.backUp();
+          lab.sync("study", home, "lab");
+          assertThat(conflicts(home, "lab/study", "main")).isEmpty();
+
+          History restored = home.restored("restored");
+          lab.sync("study", restored, "lab");
+          restored.merge("lab/study", "main");
+        });
+  }
+
+  private static List<MergeConflict> conflicts(History history, String source, String target) {
+    return History.send(history.site, History.request(source, target).setDryRun(true))
+        .getConflictsList();
+  }
+}
