@@ -118,15 +118,7 @@ class ComebackTest extends ClusterFixture {
 
   @Test
   void aLostLogOrALostStoreRaisesTheAlarm() throws IOException {
-    found(1, TestNode.EAGER);
-    TestNode node = nodes.getFirst();
-    await(
-        "a checkpoint",
-        () -> {
-          write(8, 64 << 10);
-          return node.logFiles("0000000001.wal").isEmpty();
-        });
-    node.stop();
+    TestNode node = stoppedAfterACheckpoint();
     MemoryStore kept = node.store;
     node.store = new MemoryStore();
     start(node);
@@ -141,15 +133,7 @@ class ComebackTest extends ClusterFixture {
 
   @Test
   void aLogThatLacksItsOldestSegmentIsRefused() throws IOException {
-    found(1, TestNode.EAGER);
-    TestNode node = nodes.getFirst();
-    await(
-        "a checkpoint",
-        () -> {
-          write(8, 64 << 10);
-          return node.logFiles("0000000001.wal").isEmpty();
-        });
-    node.stop();
+    TestNode node = stoppedAfterACheckpoint();
     List<Path> older = node.logFiles(".wal");
     try (Wal wal = new Wal(node.logFolder)) {
       // As after a checkpoint, a later segment has all but the entries.
@@ -198,5 +182,18 @@ class ComebackTest extends ClusterFixture {
     bytes[5000] ^= 1;
     Files.write(segment, bytes);
     assertThatThrownBy(node::start).isInstanceOf(DamagedLogException.class);
+  }
+
+  private TestNode stoppedAfterACheckpoint() throws IOException {
+    found(1, TestNode.EAGER);
+    TestNode node = nodes.getFirst();
+    await(
+        "a checkpoint",
+        () -> {
+          write(8, 64 << 10);
+          return node.logFiles("0000000001.wal").isEmpty();
+        });
+    node.stop();
+    return node;
   }
 }
