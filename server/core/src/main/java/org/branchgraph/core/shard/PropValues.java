@@ -1,12 +1,16 @@
 package org.branchgraph.core.shard;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the next await.
  */
 final class PropValues {
+  /** Beside large props one look-up can take milliseconds, so further ones share a scan. */
+  private static final int LOOK_UPS_MAX = 8;
+
   private final Replica replica;
   private final int layer;
 
@@ -24,6 +31,12 @@ final class PropValues {
   private @Nullable Map<String, ByteString> created;
 
   private String createdOf = "";
+
+  /** The props' records of the entity that was last asked about, once it has been scanned. */
+  private @Nullable Map<ByteString, Version> scanned;
+
+  private String askedOf = "";
+  private int lookUps;
 
   PropValues(Replica replica, int layer) {
     this.replica = replica;
@@ -34,7 +47,7 @@ final class PropValues {
   Value of(PropOperation operation) {
     ByteString key = operation.getKey();
     Version logged = logged(key);
-    Version own = logged == null ? stored(key) : logged;
+    Version own = logged == null ? storedProp(key) : logged;
     if (own != null && own.hasValue()) {
       return Values.decodeFor(operation.getConditionsList(), own.getValue());
     } else if (own == null && operation.hasInheritedRecord()) {
@@ -71,6 +84,29 @@ final class PropValues {
       created = header == null ? null : Records.createdProps(header.getValue());
       createdOf = id;
     }
+  }
+
+  private @Nullable Version storedProp(ByteString key) {
+    String id = Keys.entity(key);
+    if (!id.equals(askedOf)) {
+      askedOf = id;
+      lookUps = 0;
+      scanned = null;
+    }
+    if (scanned == null && ++lookUps > LOOK_UPS_MAX) {
+      scanned = storedProps(id);
+    }
+    return scanned == null ? stored(key) : scanned.get(key);
+  }
+
+  private Map<ByteString, Version> storedProps(String id) {
+    Map<ByteString, Version> records = new HashMap<>();
+    for (Span span = Spans.entity(id, Part.PROP, Part.PROP); span != null; ) {
+      Page page = LayerScan.present(replica, layer, span);
+      Pages.versions(page).forEach(record -> records.put(record.getKey(), record));
+      span = Spans.after(span, page);
+    }
+    return records;
   }
 
   private @Nullable Version stored(ByteString key) {

@@ -1,0 +1,29 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.draw;
+import static org.branchgraph.sim.collector.Scene.entities;
+
+import org.branchgraph.sim.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class DeadNodeTest {
+  @Test
+  @ExpectedToFail("a silent node may only be cut off, so the fence stays 150 s behind for good")
+  void aNodeThatDiedLongAgoDelaysNoGarbage() {
+    Scene.play(
+        1,
+        Scene.SPEC,
+        scene -> {
+          SimNode dead = scene.cluster.node(2);
+          dead.crash();
+          Scene others = scene.without(dead);
+          scene.world.sleep(300_000);
+          draw(others.main, "a");
+          others.age();
+          others.collect();
+          assertThat(entities(others.main)).isEmpty();
+        });
+  }
+}
