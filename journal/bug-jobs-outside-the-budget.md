@@ -8,6 +8,8 @@
 If not even the first finds room, it is cut alone and waits in line. Collection learns its size as it grows, and as the senior in line it would hold up every large request for a whole pass.
 So it counts its bytes regardless (`Account.claim`), and waits while the budget is overdrawn. The queues for slow peers were counted already.
 
+`check` read every replica's page outside the budget too. Three at once, on large entities, called a healthy node down. It now draws first, and waits longer for a larger page.
+
 **Cost.** Syncs of large content go one chunk at a time on a small heap. While a large mark is held, the largest requests wait or are refused.
 
 **Test.** `JobMemoryTest`.

@@ -1,6 +1,7 @@
 package org.branchgraph.core.compare;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -30,6 +31,7 @@ import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.LayerPages;
 import org.branchgraph.core.shard.LayerPagesMessage;
 import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
@@ -41,6 +43,8 @@ import org.branchgraph.core.view.LayerReader;
 /** Reads one page of a layer, with its older versions and content, from every replica. */
 final class ReplicaCheck {
   private static final long PATIENCE_MILLIS = 3000;
+  private static final int BYTES_PER_MILLI = 4096;
+  private static final int PAGE_BYTES = 2 << 20;
 
   /** Of one record, the newest. A page cannot end inside a record, and must fit in memory. */
   private static final int VERSIONS_MAX = 100_000;
@@ -116,14 +120,18 @@ final class ReplicaCheck {
   }
 
   private Copies read(Span span, long settledAt, Deadline deadline) {
-    ScanSpec spec = layer.spec(versionsMax, true).setSettledAt(settledAt).setHistory(true).build();
-    ScanLayerRequest request = LayerReader.request(spec, List.of(span));
+    ScanSpec.Builder spec = layer.spec(versionsMax, true).setSettledAt(settledAt).setHistory(true);
     Map<String, Page> pages =
         gateway
             .router()
             .routed(
                 deadline,
-                map -> ask(map.shardAt(Keys.position(layer.id(), span.getFrom())), request));
+                map ->
+                    askWithRoom(
+                        map.shardAt(Keys.position(layer.id(), span.getFrom())),
+                        spec,
+                        span,
+                        deadline));
     ByteString end =
         pages.values().stream()
             .map(page -> Spans.covered(span, page).getTo())
@@ -140,34 +148,54 @@ final class ReplicaCheck {
     return new Copies(byNode, end.equals(span.getTo()) ? ByteString.EMPTY : end);
   }
 
-  private Map<String, Page> ask(Shard shard, ScanLayerRequest request) {
-    Map<String, Promise<Page>> asked = new TreeMap<>();
+  /** Draws the memory for all the replicas' pages first, and again if one names a large record. */
+  private Map<String, Page> askWithRoom(
+      Shard shard, ScanSpec.Builder spec, Span span, Deadline deadline) {
+    for (int room = PAGE_BYTES; ; ) {
+      // Each arrives in a frame, and this node's own is also read here.
+      deadline.account().cover(2L * (shard.getMembersCount() + 1) * room, deadline);
+      Map<String, LayerPages> replies =
+          ask(shard, LayerReader.request(spec.setRoom(room).build(), List.of(span)));
+      int needed = replies.values().stream().mapToInt(LayerPages::roomNeeded).max().orElse(0);
+      if (needed == 0) {
+        return Maps.transformValues(replies, reply -> reply.pages().getFirst());
+      }
+      room = needed;
+    }
+  }
+
+  private Map<String, LayerPages> ask(Shard shard, ScanLayerRequest request) {
+    Map<String, Promise<LayerPages>> asked = new TreeMap<>();
     for (Member member : shard.getMembersList()) {
       String node = member.getNode();
       asked.put(node, gateway.lane().spawn(() -> ask(node, shard.getId(), request)));
     }
-    Map<String, Page> pages = new LinkedHashMap<>();
+    Map<String, LayerPages> replies = new LinkedHashMap<>();
     asked.forEach(
-        (node, page) -> {
-          Failure failure = page.settle();
+        (node, reply) -> {
+          Failure failure = reply.settle();
           if (failure != null && failure.isTransient() && failure.kind() != WRONG_SHARD) {
             result.addUnreachable(node);
           } else {
-            pages.put(node, page.await());
+            replies.put(node, reply.await());
           }
         });
-    return pages;
+    return replies;
   }
 
   /** Waits for a replica that lags, but not for one that is silent. */
-  private Page ask(String node, int shard, ScanLayerRequest request) {
-    Deadline patience = gateway.lane().deadline(PATIENCE_MILLIS);
+  private LayerPages ask(String node, int shard, ScanLayerRequest request) {
+    long sendingMillis = request.getSpec().getRoom() / BYTES_PER_MILLI;
+    Deadline patience = gateway.lane().deadline(PATIENCE_MILLIS + sendingMillis);
     for (int tries = 0; ; tries++) {
       Promise<LayerPagesMessage> reply =
           gateway.rpc().call(node, shard, ShardCalls.SCAN, request, patience);
       Failure failure = reply.settle();
-      if (failure == null || failure.kind() != WRONG_REPLICA) {
-        return Page.of(reply.await().getPages(0));
+      // A connection whose queue is full loses calls, although its node is there.
+      if (failure == null
+          || !(failure.kind() == WRONG_REPLICA
+              || (failure.kind() == NO_REPLY && gateway.rpc().reaches(node)))) {
+        return LayerPages.of(reply.await());
       }
       patience.backOff(tries, failure);
     }

@@ -48,16 +48,19 @@ public final class Snapshots {
    * Without the layers that were still empty, and exempt from the horizon: see {@link #reading}.
    */
   public static View view(CatalogView catalog, Branch branch, long stamp) {
-    Branch readable = branch;
-    if (branch.getMirror() && branch.getPublishedCount() > 0) {
-      // A fork can outlive its stamp's place in the list. A later barrier serves as well.
-      Published pinned = branch.getPublishedList().getLast().toBuilder().setStamp(stamp).build();
-      readable = branch.toBuilder().addPublished(pinned).build();
-    }
     return new View(
-        View.of(catalog, readable, stamp, true).layers().stream()
+        View.of(catalog, readableAt(branch, stamp), stamp, true).layers().stream()
             .filter(layer -> !layer.isUnborn())
             .toList());
+  }
+
+  private static Branch readableAt(Branch branch, long stamp) {
+    if (!branch.getMirror() || branch.getPublishedCount() == 0) {
+      return branch;
+    }
+    // A fork can outlive its stamp's place in the list. A later barrier serves as well.
+    Published pinned = branch.getPublishedList().getLast().toBuilder().setStamp(stamp).build();
+    return branch.toBuilder().addPublished(pinned).build();
   }
 
   public static View view(CatalogView catalog, Snapshot snapshot) {
@@ -69,7 +72,15 @@ public final class Snapshots {
     return branch.getParent() == 0 ? Delta.NOTHING : view(catalog, branch, branch.getForkedAt());
   }
 
-  /** The first layer of {@link #inherited}, which costs no walk down the rest. */
+  /** The first layer of the snapshot's view, which costs no walk down the rest. */
+  public static @Nullable Layer top(CatalogView catalog, Snapshot snapshot) {
+    Branch branch = branch(catalog, snapshot.getBranch());
+    long stamp = snapshot.getStamp();
+    Layer own = View.layer(readableAt(branch, stamp), stamp, true);
+    return own.isUnborn() ? firstBelow(catalog, branch, stamp) : own;
+  }
+
+  /** The first layer of {@link #inherited}. */
   public static @Nullable Layer origin(CatalogView catalog, Branch branch) {
     return firstBelow(catalog, branch, branch.getForkedAt());
   }

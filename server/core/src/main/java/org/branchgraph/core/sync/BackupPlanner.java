@@ -23,7 +23,7 @@ import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.BackupContents.Chain;
 import org.branchgraph.core.view.Layer;
-import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a backup's runs, so that each branch has one chain of runs with all its snapshots that a
@@ -33,6 +33,7 @@ import org.branchgraph.core.view.View;
 final class BackupPlanner {
   private final CatalogView catalog;
   private final Retained retained;
+  private final Depths depths;
   private final Map<SourceBranch, Chain> chains = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
@@ -49,6 +50,7 @@ final class BackupPlanner {
       Collection<Snapshot> kept) {
     this.catalog = catalog;
     this.retained = retained;
+    depths = new Depths(catalog);
     earlier.getChainsList().forEach(chain -> chains.put(chain.getBranch(), chain));
     Map<Integer, Long> goalStamps = new HashMap<>();
     Map<Integer, NavigableSet<Long>> needed = new TreeMap<>();
@@ -84,8 +86,11 @@ final class BackupPlanner {
   }
 
   private void need(Snapshot snapshot, Map<Integer, NavigableSet<Long>> needed) {
-    for (Layer layer : Snapshots.view(catalog, snapshot).layers()) {
-      needed.computeIfAbsent(layer.id(), id -> new TreeSet<>()).add(layer.stamp());
+    Layer layer = Snapshots.top(catalog, snapshot);
+    // What lies below a stamp that is needed already is needed already.
+    while (layer != null
+        && needed.computeIfAbsent(layer.id(), id -> new TreeSet<>()).add(layer.stamp())) {
+      layer = Snapshots.origin(catalog, Snapshots.branch(catalog, layer.id()));
     }
   }
 
@@ -110,31 +115,35 @@ final class BackupPlanner {
             .orElse(0L);
     Chain.Builder chain = only(earlier, stamp -> stamp <= start);
     NavigableSet<Long> stops = new TreeSet<>(needed.tailSet(start, false));
-    View inherited = Snapshots.inherited(catalog, branch);
-    int wave = 2 * inherited.layers().size();
+    Layer origin = Snapshots.origin(catalog, branch);
+    int wave = 2 * depths.of(branch);
     // A branch that is not asked for now is restored as of its last goal, where a run must end.
     if (goal == 0 && earlier.getGoal() > start && retained.holds(branch, earlier.getGoal())) {
       earlier.getStopsList().stream()
           .filter(stop -> stop > start && retained.holds(branch, stop))
           .forEach(stops::add);
-      add(wave, described.toBuilder(), inherited, chain, stops.headSet(earlier.getGoal(), true));
+      add(wave, described.toBuilder(), origin, chain, stops.headSet(earlier.getGoal(), true));
       stops.headSet(earlier.getGoal(), true).clear();
     }
     Run.Builder run = described.toBuilder().setName(goal == 0 ? "" : branch.getName());
     if (!stops.isEmpty()) {
-      add(wave + 1, run, inherited, chain, stops);
+      add(wave + 1, run, origin, chain, stops);
     }
     chains.put(described.getBranch(), (goal == 0 ? chain : chain.setGoal(goal)).build());
   }
 
   private void add(
-      int wave, Run.Builder run, View inherited, Chain.Builder chain, NavigableSet<Long> stops) {
+      int wave,
+      Run.Builder run,
+      @Nullable Layer origin,
+      Chain.Builder chain,
+      NavigableSet<Long> stops) {
     if (chain.getEndsCount() > 0) {
       run.setBase(run.getBranch()).setBaseStamp(chain.getEndsList().getLast());
-    } else if (!inherited.layers().isEmpty()) {
-      Branch parent = Snapshots.branch(catalog, inherited.top().id());
+    } else if (origin != null) {
+      Branch parent = Snapshots.branch(catalog, origin.id());
       run.setBase(Runs.identity(run.getBranch().getCluster(), parent));
-      run.setBaseStamp(inherited.stamp());
+      run.setBaseStamp(origin.stamp());
     }
     chain.addAllStops(stops).addEnds(stops.last());
     waves

@@ -29,7 +29,7 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.Layer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,7 @@ final class Planner {
   /** One branch that is asked for, or that such a branch descends from. */
   private static final class Subject {
     final Branch branch;
-    final View inherited;
+    final @Nullable Layer origin;
 
     /** The partner's stamps that this cluster vouches for, and its others. */
     final NavigableSet<Long> held = new TreeSet<>();
@@ -57,14 +57,15 @@ final class Planner {
 
     long furthest;
 
-    Subject(Branch branch, View inherited) {
+    Subject(Branch branch, @Nullable Layer origin) {
       this.branch = branch;
-      this.inherited = inherited;
+      this.origin = origin;
     }
   }
 
   private final CatalogView catalog;
   private final Retained retained;
+  private final Depths depths;
   private final SentLog log;
   private final boolean takeOver;
   private final long cluster;
@@ -74,13 +75,17 @@ final class Planner {
   Planner(CatalogView catalog, Retained retained, List<NamedSnapshot> goals, boolean takeOver) {
     this.catalog = catalog;
     this.retained = retained;
+    depths = new Depths(catalog);
     this.takeOver = takeOver;
     log = new SentLog(catalog);
     cluster = Runs.cluster(catalog);
     for (NamedSnapshot goal : goals) {
       Subject subject = subject(goal.getSnapshot().getBranch());
       subject.goal = goal.getSnapshot().getStamp();
-      subject.inherited.layers().forEach(layer -> subject(layer.id()));
+      Layer origin = subject.origin;
+      while (origin != null && !subjects.containsKey(origin.id())) {
+        origin = subject(origin.id()).origin;
+      }
     }
   }
 
@@ -97,7 +102,7 @@ final class Planner {
       Run run = unfinished.getRun();
       Subject subject = find(run.getBranch());
       if (subject != null && isWorthFinishing(subject, run) && resumed.add(run.getBranch())) {
-        add(2 * subject.inherited.layers().size(), unfinished);
+        add(2 * depths.of(subject.branch), unfinished);
         note(run.getBranch(), run.getName(), run.getStopsList());
       }
     }
@@ -161,13 +166,13 @@ final class Planner {
 
   private List<SyncPlan.Wave> plan(boolean direct) {
     List<Subject> forksFirst = new ArrayList<>(subjects.values());
-    forksFirst.sort(Comparator.comparingInt(subject -> -subject.inherited.layers().size()));
+    forksFirst.sort(Comparator.comparingInt(subject -> -depths.of(subject.branch)));
     for (Subject subject : forksFirst) {
       if (subject.goal > subject.mirrored) {
         subject.stops.add(subject.goal);
       }
       if (!subject.stops.isEmpty()) {
-        add(2 * subject.inherited.layers().size() + 1, Runs.whole(run(subject).setDirect(direct)));
+        add(2 * depths.of(subject.branch) + 1, Runs.whole(run(subject).setDirect(direct)));
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
@@ -182,14 +187,15 @@ final class Planner {
       run.clearInheritedUntil();
     }
     long start = start(subject);
+    Layer origin = subject.origin;
     if (start != 0) {
       return run.setBase(run.getBranch()).setBaseStamp(start);
-    } else if (subject.inherited.layers().isEmpty()) {
+    } else if (origin == null) {
       return run;
     }
-    Subject parent = subject(subject.inherited.top().id());
-    long base = baseIn(parent, subject.inherited.stamp(), subject.stops.first());
-    if (base != subject.inherited.stamp()) {
+    Subject parent = subject(origin.id());
+    long base = baseIn(parent, origin.stamp(), subject.stops.first());
+    if (base != origin.stamp()) {
       // The parent of the run's copy would not tell its ancestors.
       run.setDescent(new Descents(catalog).withAncestors(subject.branch));
     }
@@ -264,7 +270,7 @@ final class Planner {
         id,
         unused -> {
           Branch branch = Snapshots.branch(catalog, id);
-          return new Subject(branch, Snapshots.inherited(catalog, branch));
+          return new Subject(branch, Snapshots.origin(catalog, branch));
         });
   }
 }

@@ -19,7 +19,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.Layer;
 
 /** Facts about runs. */
 final class Runs {
@@ -71,12 +71,10 @@ final class Runs {
   /** What every run of the branch says about it. */
   static Run.Builder describe(CatalogView catalog, Branch branch) {
     Descents descents = new Descents(catalog);
-    View inherited = Snapshots.inherited(catalog, branch);
+    Layer origin = Snapshots.origin(catalog, branch);
     // The partner may have a mirror's copy from chunks of format 1, under the mirror's own id.
     boolean forksMirror =
-        !branch.getMirror()
-            && !inherited.layers().isEmpty()
-            && Snapshots.branch(catalog, inherited.top().id()).getMirror();
+        !branch.getMirror() && origin != null && Snapshots.branch(catalog, origin.id()).getMirror();
     Descent descent = forksMirror ? descents.withAncestors(branch) : descents.of(branch);
     return Run.newBuilder()
         .setBranch(identity(cluster(catalog), branch))

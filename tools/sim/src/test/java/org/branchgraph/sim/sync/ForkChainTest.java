@@ -2,11 +2,15 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.PlanRequest;
 import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
@@ -25,6 +29,14 @@ class ForkChainTest {
           site.tag("main", "start", stamp);
           String last = chain(site, 12_000);
           assertThat(site.digest(last, stamp)).isEqualTo(site.digest("main", stamp));
+
+          ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+          long before = threads.getCurrentThreadAllocatedBytes();
+          var all = PlanRequest.newBuilder().addBranches("*").build();
+          assertThat(site.client.call(SyncSourceGrpc.getPlanMethod(), all).getWavesCount())
+              .isGreaterThan(12_000);
+          // A list of its ancestors for each fork would take over 2 GB.
+          assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(1L << 30);
         });
   }
 

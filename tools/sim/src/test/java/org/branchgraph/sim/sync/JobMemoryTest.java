@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.PageRequest;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
@@ -50,6 +54,22 @@ class JobMemoryTest {
         pair -> {
           pair.source.populate("main", "r", 500);
           waitsForMemory(pair.source, () -> pair.source.client.collect(false));
+        });
+  }
+
+  @Test
+  void comparingReplicasWaitsForMemory() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site site = pair.source;
+          site.branch("main").write(tx -> tx.create("a", "T", Map.of("v", "x".repeat(3 << 20))));
+          Snapshot now = site.inspector.snapshots(List.of("main"), 0).getFirst().getSnapshot();
+          PageRequest request = PageRequest.newBuilder().setTo(now).build();
+          waitsForMemory(
+              site, () -> site.client.call(CompareGrpc.getCheckReplicasMethod(), request));
+          site.assertSound();
         });
   }
 
