@@ -6,7 +6,7 @@
 
 **Cause.** The row was judged by itself: any like RDB's was one, and units needed brackets.
 
-**Fix.** It is compared with the rows below. It is no format row if a cell has its like there, and dropping one gives a note. It is refused as units if it repeats the first title, or has only common units that no later row has.
+**Fix.** It is compared with the rows below. Unless comments stand above the table, it is no format row if a cell has its like there, and dropping one gives a note. It is refused as units if it repeats an entity table's first title, or has only common units, two at least, that no later row has.
 
 **Cost.** None. Units that are not in the short list, above columns that are not numeric, still load.
 

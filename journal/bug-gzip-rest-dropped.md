@@ -6,7 +6,7 @@
 
 **Cause.** The JDK's `GZIPInputStream` takes any unreadable later header for the end.
 
-**Fix.** Commons Compress reads the file, and refuses that.
+**Fix.** Commons Compress reads the file, member by member, and refuses that. Only zeros may follow.
 
 **Cost.** One more library.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Only the file's first mark was dropped, and only an exactly equal header was known again.
 
-**Fix.** A mark is dropped at the start of any line. A header in another case is skipped, and one with other columns or in another order is refused, above or below.
+**Fix.** A mark is dropped at the start of any line. A second header in another case or order, or with other columns, is refused.
 
 **Cost.** None.
+
+**Tried, or weighed and dropped.** Skipping a header in another case dropped the row `A,B` under `a,b`, and refusing any line above the header that names the id refused titles. A model found both when it tested the fix.
 
 **Test.** `EveryRowTest.commentsAndTheMarksOfJoinedFilesMakeNoDifference` and `joinedFilesWithOtherColumnsAreRefused`.

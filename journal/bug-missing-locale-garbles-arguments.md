@@ -6,8 +6,10 @@
 
 **Cause.** The launcher chose UTF-8 only for a locale named C or POSIX. With a missing one Java decodes as ASCII, and replaces the rest.
 
-**Fix.** The launcher asks `locale charmap`. An argument that still has a replacement character is refused.
+**Fix.** The launcher asks `locale charmap`. An argument with a replacement character is refused, unless the process was given it in valid UTF-8.
 
-**Cost.** One more small process at each start. An id that the bug has garbled can only be reached through a client.
+**Cost.** One more small process at each start.
 
-**Test.** `ArchiveIT`, and `FileCommandsTest.badUsageExitsWithTwo`.
+**Tried, or weighed and dropped.** Refusing every replacement character put the ids that the bug had made out of reach, as a model found when it tested the fix.
+
+**Test.** `ArchiveIT`.

@@ -168,6 +168,22 @@ def test_a_node_whose_answers_queue_behind_a_large_request_is_not_left(
     assert tx.stamp == 5
 
 
+def test_a_connection_that_has_died_alone_is_left_within_the_timeout(nodes: list[Scripted]) -> None:
+    over = threading.Event()
+
+    def dies_after_one(request: Request) -> Reply:
+        if not request.HasField("begin"):
+            over.wait()
+        return Reply(snapshot=1)
+
+    nodes[0].script, nodes[1].script = dies_after_one, lambda request: Reply(snapshot=1)
+    try:
+        main_of(*nodes, timeout=30).run(lambda tx: (tx.snapshot, tx.traverse("a")), "weak")
+    finally:
+        over.set()
+    assert nodes[1].received
+
+
 def test_slow_failures_elsewhere_do_not_tie_a_call_to_a_frozen_node(nodes: list[Scripted]) -> None:
     attempts = Attempts(main_of(*nodes, timeout=10_000)._nodes)
     for _ in range(2):

@@ -26,6 +26,8 @@ _PING_WHEN_WAITING = 0.2
 _PING_WHEN_IDLE = 5.0
 _LATE_AFTER = 0.15
 _SECOND_LINE_AFTER = 0.25
+_REPLY_SHARE = 0.4  # Of the timeout, for a reply of unknown size to arrive.
+_LARGE_BYTES = 64 << 10
 _DEAD_AFTER = 30.0
 _BATCH_BYTES = 256 << 10
 # Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
@@ -116,6 +118,7 @@ class Session:
         self._cut_off = False
         self._cluster = cluster
         self._heard_at = self.opened_at
+        self._unheard_bytes = 0
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
         self._lane = lane
         self._second_line: Session | None = None
@@ -161,6 +164,7 @@ class Session:
         batch = _batch_of(request)
         self._waiters[number] = waiter = Waiter(number)
         if self.end is None:
+            self._unheard_bytes += len(batch)
             self._outbox.put((batch, caller.is_hurried()))
         return waiter
 
@@ -253,12 +257,17 @@ class Session:
         """Whether the node has been silent for that long, and another could take over."""
         if self._silence() <= _SECOND_LINE_AFTER or not self._has_alternative():
             return False
-        if self.greeted:
+        if self.greeted and self._may_be_slow():
             second = self._open_second_line()
             second._ping_if_due()
             if second.end is None and second._silence() <= patience - _SECOND_LINE_AFTER:
                 return False
         return self._silence() > patience
+
+    def _may_be_slow(self) -> bool:
+        """Otherwise this connection alone may have died, as when a firewall has forgotten it."""
+        limit = _REPLY_SHARE * self._cluster.config.timeout
+        return self._unheard_bytes > _LARGE_BYTES or self._silence() < limit
 
     def _open_second_line(self) -> "Session":
         with self._second_line_lock:
@@ -341,6 +350,7 @@ class Session:
 
     def _receive(self, replies: Replies) -> None:
         self._heard_at = monotonic()
+        self._unheard_bytes = 0
         self._pinged_at = None
         self.cluster_now = max(self.cluster_now, replies.now)
         self._clock_offset = replies.now - int(self._heard_at * _STAMPS_PER_SECOND)

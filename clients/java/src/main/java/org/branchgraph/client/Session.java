@@ -37,6 +37,11 @@ final class Session extends ClientCall.Listener<Answers> {
   private static final int CALLS_MAX = 200_000;
   private static final int BUSY_CALLS = 8;
   private static final int BACKLOG_CALLS_MIN = 1024;
+  private static final int LARGE_BYTES = 64 << 10;
+
+  /** Of the timeout, for a reply of unknown size to arrive. */
+  private static final double REPLY_SHARE = 0.4;
+
   private static final int BATCH_BYTES = 256 << 10;
 
   /** Over a batch of more than 96 MiB a node would end the stream, with all its transactions. */
@@ -76,6 +81,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private boolean pinged = true; // The greeting is awaited like the answer to a ping.
   private long heardAt;
   private long wroteAt;
+  private long unheardBytes;
   private long heardNow;
   private long clusterNow;
   private long lastId;
@@ -229,7 +235,9 @@ final class Session extends ClientCall.Listener<Answers> {
     if (greeted) {
       batch.setNow(heardNow + NANOSECONDS.toMillis(wroteAt - heardAt) * STAMPS_PER_MILLI);
     }
-    stream.sendMessage(batch.build());
+    Requests message = batch.build();
+    unheardBytes += message.getSerializedSize();
+    stream.sendMessage(message);
   }
 
   @Override
@@ -257,6 +265,7 @@ final class Session extends ClientCall.Listener<Answers> {
     pinged = false;
     unansweredTicks = 0;
     frozenTicks = 0;
+    unheardBytes = 0;
     clusterNow = Math.max(clusterNow, answers.now);
     draining |= answers.draining;
     cutOff = answers.cutOff;
@@ -315,7 +324,8 @@ final class Session extends ClientCall.Listener<Answers> {
 
   /** On a slow line a ping queues behind large messages, so a second connection is asked too. */
   private int ticksWithoutSignOfLife(long now) {
-    boolean doubtful = greeted && unansweredTicks >= SECOND_LINE_TICKS && isAwaited();
+    boolean doubtful =
+        greeted && unansweredTicks >= SECOND_LINE_TICKS && isAwaited() && mayBeSlow();
     Session second = doubtful && node.hasAlternative() ? node.secondLine() : null;
     if (second == null) {
       return unansweredTicks;
@@ -323,6 +333,11 @@ final class Session extends ClientCall.Listener<Answers> {
       second.ping(); // It is on this loop too.
     }
     return Math.min(unansweredTicks, second.unansweredTicks + SECOND_LINE_TICKS);
+  }
+
+  /** Otherwise this connection alone may have died, as when a firewall has forgotten it. */
+  private boolean mayBeSlow() {
+    return unheardBytes > LARGE_BYTES || unansweredTicks * TICK < REPLY_SHARE * node.timeoutNanos();
   }
 
   private void ping() {

@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.BranchInfo;
@@ -129,6 +130,27 @@ class OutcomesTest {
     write(tx);
 
     assertThat(tx.commit()).isEqualTo(5);
+  }
+
+  @Test
+  void aConnectionThatHasDiedAloneIsLeftWithinTheTimeout() {
+    var over = new CountDownLatch(1);
+    first.script =
+        request -> {
+          if (!request.hasBegin()) {
+            Uninterruptibles.awaitUninterruptibly(over);
+          }
+          return readOrCommit(request);
+        };
+    second.script = OutcomesTest::readOrCommit;
+    try {
+      connect(Duration.ofSeconds(30), first.address(), second.address())
+          .run(Isolation.WEAK, tx -> List.of(tx.get("a"), tx.get("b")));
+    } finally {
+      over.countDown();
+    }
+
+    assertThat(second.received).isNotEmpty();
   }
 
   @Test

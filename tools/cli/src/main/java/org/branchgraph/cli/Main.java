@@ -2,9 +2,14 @@ package org.branchgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -100,7 +105,7 @@ public final class Main {
 
   private static int execute(CommandLine.ParseResult parsed) {
     for (String argument : parsed.originalArgs()) {
-      if (argument.contains(UNDECODED)) {
+      if (argument.contains(UNDECODED) && !wasGivenUtf8()) {
         throw new CommandLine.ParameterException(
             parsed.asCommandLineList().getLast(),
             "'%s' has bytes that are no text in this locale; set LC_ALL=C.UTF-8, and write UTF-8"
@@ -108,6 +113,16 @@ public final class Main {
       }
     }
     return new CommandLine.RunLast().execute(parsed);
+  }
+
+  /** Then a replacement character is one that the user has typed. */
+  private static boolean wasGivenUtf8() {
+    try {
+      return "UTF-8".equals(System.getProperty("sun.jnu.encoding"))
+          && Utf8.isWellFormed(Files.readAllBytes(Path.of("/proc/self/cmdline")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Knows only the subcommand that is named, if one is: inspecting them all slows every start. */

@@ -49,6 +49,8 @@ class ArchiveIT {
     assertThat(Poll.until(Duration.ofMinutes(3), this::isHealthy)).isTrue();
     succeed("LC_ALL= LANG=xx_XX.UTF-8 " + BRANCHGRAPH + "put réach/1 --type Reach flow=3.5");
 
+    assertThat(run(BRANCHGRAPH + "put $(printf 'M\\374hle')").exitCode()).isEqualTo(2);
+    succeed(BRANCHGRAPH + "put M\uFFFDhle");
     assertThat(run(BRANCHGRAPH + "get root >/dev/full").exitCode()).isOne();
 
     String token = Config.load(dir.resolve("secrets/client.json")).token();

@@ -249,7 +249,6 @@ class FileCommandsTest {
             "import",
             "keep",
             "put x novalue",
-            "put M\uFFFDhle",
             "link a b c --remove",
             "traverse root --max-depth -1",
             "import --entities t.csv --skip-lines -1")) {

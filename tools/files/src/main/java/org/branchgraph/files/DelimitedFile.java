@@ -64,7 +64,7 @@ final class DelimitedFile implements Table {
         List<String> cells = line.cells();
         // Files that were joined end to end repeat their header.
         if (line.number() < layout.line()
-            || (options.header && layout.repeatsHeader(cells))
+            || (options.header && cells.equals(layout.titles()))
             || cells.equals(formatRow)
             || (comment != null && line.beginsWith(comment))) {
           continue;
@@ -96,8 +96,10 @@ final class DelimitedFile implements Table {
           "%s may begin a comment; pass --comment '#' if it does, or --text-column 1 if it is data"
               .formatted(quote(first)));
     }
-    if (options.header && layout.reordersHeader(line.cells())) {
-      throw file.error(line.number(), Layout.OTHER_HEADER);
+    if (options.header && layout.resemblesHeader(line.cells())) {
+      throw file.error(
+          line.number(),
+          Layout.OTHER_HEADER + ", or use --no-header, --skip-lines and --columns if it is a row");
     }
     if (!layout.fits(line)) {
       throw file.error(

@@ -296,19 +296,37 @@ final class EntityPlanner {
           }
         });
     boolean keyed = sheet.linkColumns.containsKey(Role.KEY);
+    Set<String> keys = ids(old.props().get(sheet.propNaming(Role.KEY)));
     Stream.concat(
-            links.stream().filter(link -> link.key().equals(old.id())),
             links.stream()
-                .filter(link -> keyed ? links.size() == 1 : LinkKeys.isCounted(link.key())))
+                .filter(
+                    link -> link.key().equals(old.id()) || keys.contains(canonical(link.key()))),
+            links.stream()
+                .filter(
+                    link ->
+                        keyed
+                            ? keys.isEmpty() && links.size() == 1
+                            : LinkKeys.isCounted(link.key())))
         .findFirst()
-        .ifPresent(link -> pass(link, Tag.GOES));
+        .ifPresent(
+            link -> {
+              if (link.key().equals(old.id())) {
+                staging.passOwn(link, sheet, link);
+              } else {
+                pass(link, Tag.GOES);
+              }
+            });
   }
 
   private void pass(Link link, Tag fate) {
-    staging.pass(link, fate, link);
+    staging.pass(link, fate);
   }
 
   private void write(Subject subject, Edit edit) {
+    if (edit.hasPut() && subject.sheets.stream().anyMatch(Sheet::tiesLinksToRows)) {
+      plan.reachChanges.add(Fact.ofReach(subject.id, edit));
+      return;
+    }
     Sorter step = edit.hasCreate() || edit.hasKeep() ? plan.newEntities : plan.entityChanges;
     step.add(Fact.of(Fact.place(subject.id), edit));
   }

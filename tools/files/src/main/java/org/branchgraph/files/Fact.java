@@ -51,6 +51,8 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
     /** It goes if the files are a whole table of links, and not just the rows that changed. */
     UNLISTED,
     GOES,
+    /** It goes in the commit that changes the row which made it. */
+    OWN,
     EDITS
   }
 
@@ -67,7 +69,13 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
   /** The same, with a link but without its props. */
   Fact naming(Link link) {
     return new Fact(
-        place, name, tag, file, line, number, body(Edits.encode(Edits.with(link, "", Map.of()))));
+        place,
+        name,
+        tag,
+        file,
+        line,
+        number,
+        body(Edits.encode(Edits.with(link, link.key(), Map.of()))));
   }
 
   static Fact of(Entity entity, int file, long line) {
@@ -98,6 +106,12 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
         0,
         -1,
         body(Request.newBuilder().addAllEdits(List.of(edits)).build()));
+  }
+
+  /** An edit that is to commit together with the others of its reach. */
+  static Fact ofReach(String reach, Edit... edits) {
+    Fact plain = of(place(reach), edits);
+    return new Fact(plain.place, reach, Tag.EDITS, 0, 0, -1, plain.body);
   }
 
   static String sourceAndType(Link link) {

@@ -107,9 +107,7 @@ public final class Importer {
       do {
         bytes += edits.peek().body().byteSize();
         batch.add(edits.next());
-      } while (edits.hasNext()
-          && batch.size() < COMMIT_EDITS
-          && bytes + edits.peek().body().byteSize() <= COMMIT_BYTES);
+      } while (edits.hasNext() && joins(edits.peek(), batch, bytes));
       int weight = Math.clamp(bytes / COMMIT_BYTES, 1, WINDOW);
       window.acquireUninterruptibly(weight);
       try {
@@ -119,6 +117,14 @@ public final class Importer {
       }
       progress.add(batch.size());
     }
+  }
+
+  /** A reach's edits stay together, unless they are very many. */
+  private static boolean joins(Fact next, List<Fact> batch, long bytes) {
+    boolean sameReach = !next.name().isEmpty() && next.name().equals(batch.getLast().name());
+    int stretch = sameReach ? WINDOW : 1;
+    return batch.size() < stretch * COMMIT_EDITS
+        && bytes + next.body().byteSize() <= (long) stretch * COMMIT_BYTES;
   }
 
   /** Creating spares the nodes a read, but an entity may have come since the plan was made. */

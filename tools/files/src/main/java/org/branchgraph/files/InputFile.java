@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * A file to import, in whichever format it has.
@@ -116,12 +115,7 @@ record InputFile(
   private InputStream bytes() throws IOException {
     boolean compressed = isCompressed();
     var raw = new BufferedInputStream(Files.newInputStream(path), 1 << 16);
-    return compressed
-        ? GzipCompressorInputStream.builder()
-            .setInputStream(raw)
-            .setDecompressConcatenated(true)
-            .get()
-        : raw;
+    return compressed ? new GzipMembers(raw) : raw;
   }
 
   private String beginning(int length) throws IOException {

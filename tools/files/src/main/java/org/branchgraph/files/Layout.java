@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -111,21 +112,24 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
         && file.options().header
         && !rows().isEmpty()
         && rows().getFirst().cells().stream().allMatch(RDB_FORMAT.asMatchPredicate())
-        && !hasLikeBelow(RDB_FORMAT.asMatchPredicate());
+        && (dialect.skipped() > 0
+            ? !rows().stream()
+                .skip(1)
+                .limit(1)
+                .anyMatch(row -> row.cells().stream().allMatch(RDB_FORMAT.asMatchPredicate()))
+            : !hasLikeBelow(RDB_FORMAT.asMatchPredicate()));
   }
 
-  /** Files that were joined end to end repeat their header. */
-  boolean repeatsHeader(List<String> cells) {
+  /** Whether the cells are the titles, in any order and case. */
+  boolean resemblesHeader(List<String> cells) {
     return cells.size() == titles.size()
-        && IntStream.range(0, cells.size())
-            .allMatch(i -> cells.get(i).equalsIgnoreCase(titles.get(i)))
-        && (cells.size() > 1 || cells.equals(titles));
+        && cells.size() > 1
+        && titles.stream().anyMatch(cells.getFirst()::equalsIgnoreCase)
+        && folded(cells).equals(folded(titles));
   }
 
-  boolean reordersHeader(List<String> cells) {
-    return cells.size() == titles.size()
-        && titles.contains(cells.getFirst())
-        && Set.copyOf(cells).equals(Set.copyOf(titles));
+  private static Set<String> folded(List<String> cells) {
+    return cells.stream().map(cell -> cell.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
   }
 
   /** Whether a cell of this kind in the first row has another below it, and so is data. */
@@ -240,7 +244,11 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
     for (Line above : lines.subList(0, start)) {
       int width = Cells.width(above.cells());
       boolean title = width == 1 && above.cells().getFirst().contains(" ");
-      if (!Header.isChosenByNumber(file)
+      boolean hasRow =
+          lines.subList(lines.indexOf(above) + 1, start).stream()
+              .anyMatch(below -> below.cells().size() == above.cells().size());
+      if (hasRow
+          && !Header.isChosenByNumber(file)
           && new Layout(file, dialect, lines, start, above.cells()).problem() == null) {
         throw file.error(
             line(),
@@ -296,14 +304,17 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
     Line first = rows().getFirst();
     List<String> cells = first.cells();
     List<String> later = cells.stream().skip(1).filter(cell -> !cell.isEmpty()).toList();
-    if (later.isEmpty() || repeatsHeader(cells) || later.stream().anyMatch(Numerals::isNumeric)) {
+    if (later.isEmpty() || resemblesHeader(cells) || later.stream().anyMatch(Numerals::isNumeric)) {
       return isUnits(first) && !isUnits(rows().get(1));
     }
     Predicate<String> unit = cell -> BARE_UNIT.matcher(cell).matches() && !Numerals.isGap(cell);
     return (isUnits(first) && !isUnits(rows().get(1)))
-        || (!titles.getFirst().isEmpty() && cells.getFirst().equals(titles.getFirst()))
+        || (file.kind() == Kind.ENTITIES
+            && !titles.getFirst().isEmpty()
+            && cells.getFirst().equals(titles.getFirst()))
         || (later.stream().allMatch(unit.or(UNIT.asMatchPredicate()))
-            && later.stream().anyMatch(cell -> cell.length() > 1 && unit.test(cell))
+            && later.stream().filter(unit).count() > 1
+            && later.stream().anyMatch(cell -> cell.length() > 1)
             && !hasLikeBelow(unit));
   }
 

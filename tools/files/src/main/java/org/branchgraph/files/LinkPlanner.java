@@ -223,9 +223,9 @@ final class LinkPlanner {
     }
     Edit link = Edits.link(Edits.with(row.link, key, props));
     if (retyped || !key.equals(old.link.key())) {
-      plan.linkChanges.add(Fact.of(Fact.place(old.link), Edits.unlink(old.link), link));
+      plan.addForRow(sheet, row.link, plan.linkChanges, Edits.unlink(old.link), link);
     } else if (changes) {
-      plan.linkChanges.add(Fact.of(Fact.place(old.link), link));
+      plan.addForRow(sheet, row.link, plan.linkChanges, link);
     }
   }
 
@@ -235,7 +235,7 @@ final class LinkPlanner {
     if (row.fact.tag() == Tag.KEYLESS) {
       link = Edits.with(link, freeKey(), link.props());
     }
-    plan.newLinks.add(Fact.of(Fact.place(link), Edits.link(link)));
+    plan.addForRow(staging.sheet(row.fact), link, plan.newLinks, Edits.link(link));
     if (added.size() < KEYS_MAX) {
       added.merge(
           row.fact.tag() == Tag.KEYED ? link.key() : "",
@@ -247,6 +247,11 @@ final class LinkPlanner {
   private void planUnlisted(Stored old) {
     Link link = old.link;
     switch (old.fact.tag()) {
+      case OWN -> {
+        plan.addForRow(staging.sheet(old.fact), link, plan.linkChanges, Edits.unlink(link));
+        plan.removed.increment();
+        removedAny = true;
+      }
       case GOES, UNLISTED -> {
         unlisted = old.fact.tag() == Tag.UNLISTED ? link : unlisted;
         plan.linkChanges.add(Fact.of(Fact.place(link), Edits.unlink(link)));

@@ -5,7 +5,9 @@ import static org.branchgraph.files.BadValue.quote;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import org.branchgraph.api.Edit;
 import org.branchgraph.api.Prop;
+import org.branchgraph.client.Link;
 import org.branchgraph.client.Values;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
@@ -26,6 +28,10 @@ final class Plan {
 
   final Sorter newLinks;
   final Sorter linkChanges;
+
+  /** All that changes of a river's reach, so that its props always name its links. */
+  final Sorter reachChanges;
+
   final Sorter entityChanges;
 
   /** The entities of the outline, with their numbers. */
@@ -65,6 +71,7 @@ final class Plan {
     this.staging = staging;
     this.linkChanges = new Sorter(scratch);
     this.newEntities = new Sorter(scratch);
+    this.reachChanges = new Sorter(scratch);
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
     this.ids = new Sorter(scratch);
@@ -108,7 +115,16 @@ final class Plan {
    * an entity's old props, which tell which links are its own, stay until those are gone.
    */
   List<Sorter> steps() {
-    return List.of(newEntities, newLinks, linkChanges, entityChanges);
+    return List.of(newEntities, newLinks, linkChanges, reachChanges, entityChanges);
+  }
+
+  /** Plans edits to a link of a sheet's row. A first import has no reach to keep consistent. */
+  void addForRow(Sheet sheet, Link link, Sorter otherwise, Edit... edits) {
+    if (sheet.tiesLinksToRows() && existingEntities.sum() > 0) {
+      reachChanges.add(Fact.ofReach(sheet.reachOf(link), edits));
+    } else {
+      otherwise.add(Fact.of(Fact.place(link), edits));
+    }
   }
 
   /** Refuses now what a node would refuse midway. What is past a limit already may not grow. */

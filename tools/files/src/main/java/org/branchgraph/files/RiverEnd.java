@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
-import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +32,9 @@ final class RiverEnd {
   private final Role end;
   private final Set<String> namedBefore;
 
+  /** Those that the earlier rows gave their links, if the reach has them as a prop. */
+  private final Set<String> keysBefore;
+
   /** By far end, the stored links that the earlier rows may have made. */
   private final Map<String, Set<Link>> candidates = new HashMap<>();
 
@@ -42,6 +44,7 @@ final class RiverEnd {
     this.sheet = sheet;
     this.reach = stored;
     this.end = end;
+    keysBefore = ids(stored.props().get(sheet.propNaming(Role.KEY)));
     String prop = sheet.farEnd();
     namedBefore =
         stored.props().containsKey(prop)
@@ -56,7 +59,9 @@ final class RiverEnd {
   boolean takes(Link link) {
     if (!namedBefore.contains(canonical(farEnd(link)))
         || !staging.mayBeOfRiver(link, sheet, reach)
-        || !staging.isImported(link)) {
+        || !(keysBefore.isEmpty()
+            ? staging.isImported(link)
+            : keysBefore.contains(canonical(link.key())))) {
       return false;
     }
     candidates.computeIfAbsent(farEnd(link), _ -> new LinkedHashSet<>()).add(link);
@@ -81,17 +86,30 @@ final class RiverEnd {
           List<Link> listed = rows.stream().filter(row -> farEnd(row).equals(far)).toList();
           boolean stands = links.stream().anyMatch(link -> types(listed).contains(link.type()));
           links.removeIf(link -> passIfCopied(link, firstRow.entity()));
-          List<Link> own = stands ? List.of() : ownAmong(links, firstRow);
+          List<Link> own =
+              stands
+                  ? links.stream().filter(link -> isChannel(link, listed)).toList()
+                  : ownAmong(links, rows, firstRow);
           for (Link link : own) {
             // Beside a row of another type, it is changed into that row's link.
-            staging.pass(link, Tag.GOES, listed.isEmpty() ? link : listed.getFirst());
+            staging.passOwn(link, sheet, listed.isEmpty() ? link : listed.getFirst());
           }
           links.stream().filter(link -> !own.contains(link)).forEach(others::add);
         });
     return others;
   }
 
-  private List<Link> ownAmong(Set<Link> links, Fact row) {
+  /** Whether the table made this link too, beside the one that a row still has. */
+  private boolean isChannel(Link link, List<Link> listed) {
+    return types(listed).contains(link.type())
+        && (!keysBefore.isEmpty() || link.props().keySet().stream().anyMatch(sheet.links::covers));
+  }
+
+  private List<Link> ownAmong(Set<Link> links, List<Link> rows, Fact row) {
+    Set<String> keys = rows.stream().map(Link::key).collect(Collectors.toSet());
+    if (links.stream().anyMatch(link -> !link.key().isEmpty() && keys.contains(link.key()))) {
+      return links.stream().filter(link -> keys.contains(link.key())).toList();
+    }
     boolean parallels = !sheet.links.columns.isEmpty();
     List<Link> possible =
         links.stream().filter(link -> parallels || !LinkKeys.isParallel(link.key())).toList();
@@ -112,21 +130,20 @@ final class RiverEnd {
   }
 
   /**
-   * Earlier releases copied a row's columns onto its link. One prop of a column's name may as well
-   * be a user's, so that counts as a copy only when it would go stale.
+   * Earlier releases copied a row's columns onto its link. Unless its key is their hash, such props
+   * may as well be a user's, and count as copies only when one would go stale.
    */
   private boolean hasCopies(Link link, Entity row) {
-    List<String> shared = link.props().keySet().stream().filter(sheet.entities::covers).toList();
-    if (shared.isEmpty()) {
-      return false;
-    } else if (!LinkKeys.isCounted(link.key()) && staging.hasMadeKey(link)) {
-      return true;
+    Stream<String> shared = link.props().keySet().stream().filter(sheet.entities::covers);
+    if (!LinkKeys.isCounted(link.key()) && staging.hasMadeKey(link)) {
+      return shared.findAny().isPresent();
     }
-    Object value = link.props().get(shared.getFirst());
-    boolean goesStale =
-        Objects.equals(value, reach.props().get(shared.getFirst()))
-            && !ids(value).equals(ids(row.props().get(shared.getFirst())));
-    return staging.linkTypes.contains(link.type()) && (shared.size() > 1 || goesStale);
+    return staging.linkTypes.contains(link.type())
+        && shared.anyMatch(
+            name ->
+                Objects.equals(link.props().get(name), reach.props().get(name))
+                    && (row.props().containsKey(name) || staging.options.existing.replaces())
+                    && !ids(reach.props().get(name)).equals(ids(row.props().get(name))));
   }
 
   private boolean passIfCopied(Link link, Entity row) {
@@ -140,7 +157,7 @@ final class RiverEnd {
             sheet.entities.covers(name) && (all || value.equals(reach.props().get(name)))
                 ? null
                 : value);
-    staging.pass(Edits.with(link, link.key(), props), Tag.GOES, link);
+    staging.passOwn(Edits.with(link, link.key(), props), sheet, link);
     return true;
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Row.Cell;
 import org.branchgraph.files.Row.Form;
@@ -119,6 +120,17 @@ final class Sheet {
   /** Whether a row's entity stands for a link between two others, as a reach between junctions. */
   boolean joinsOthers() {
     return file.kind() == Kind.BOTH && !isOwnEnd(Role.SOURCE) && !isOwnEnd(Role.TARGET);
+  }
+
+  /** Whether a row's entity can be told from its link. */
+  boolean tiesLinksToRows() {
+    return file.kind() == Kind.BOTH && !(joinsOthers() && linkColumns.containsKey(Role.KEY));
+  }
+
+  String reachOf(Link link) {
+    return isOwnEnd(Role.SOURCE)
+        ? link.source()
+        : isOwnEnd(Role.TARGET) ? link.target() : link.key();
   }
 
   boolean givesKeys() {

@@ -117,11 +117,14 @@ final class Staging {
         || link.type().equals(reach.type());
   }
 
-  /**
-   * Says what becomes of a stored link, unless a row with the ends and type of another takes it.
-   */
-  void pass(Link link, Tag fate, Link beside) {
-    byEnds.add(Fact.of(link, beside, fate, sheets.size() - 1, 0, -1));
+  /** Says what becomes of a stored link, unless a row takes it. */
+  void pass(Link link, Tag fate) {
+    byEnds.add(Fact.of(link, fate, sheets.size() - 1, 0, -1));
+  }
+
+  /** An earlier row of the sheet made it. It goes, unless a row like the other link takes it. */
+  void passOwn(Link link, Sheet sheet, Link beside) {
+    byEnds.add(Fact.of(link, beside, Tag.OWN, sheets.indexOf(sheet), 0, -1));
   }
 
   boolean hasMadeKey(Link link) {

@@ -32,7 +32,7 @@ class EveryRowTest {
       strings = {
         "#columns: name, id\nid,name\na,x\nb,\"y\n#z\"\n",
         "id,name\n# see,\"notes\na,x\n  # or,\"these\nb,\"y\n#z\"\n",
-        "\uFEFFid,name\na,x\n\uFEFF# south\nID,NAME\n\uFEFFb,\"y\n#z\"\n"
+        "\uFEFFid,name\na,x\n\uFEFF# south\nid,name\n\uFEFFb,\"y\n#z\"\n"
       })
   void commentsAndTheMarksOfJoinedFilesMakeNoDifference(String text) throws IOException {
     options.comment = "#";
@@ -45,7 +45,8 @@ class EveryRowTest {
   @ValueSource(
       strings = {
         "id,name\na,x\nid,name,river\nb,y,r\nc,z,r\nd,z,r\n",
-        "id,name\na,x\nname,id\ny,b\n"
+        "id,name\na,x\nname,id\ny,b\n",
+        "id,name\na,x\nID,Name\n"
       })
   void joinedFilesWithOtherColumnsAreRefused(String text) {
     assertThatThrownBy(() -> load(text)).hasMessageContaining("separate files");
@@ -65,8 +66,28 @@ class EveryRowTest {
   }
 
   @Test
+  void aFormatRowUnderCommentsIsOneWhateverALaterCellLooksLike() throws IOException {
+    load("# Wells\nid\tname\n5s\t50s\na\tMill\nb\t2S\n");
+    assertThat(graph.entities).containsOnlyKeys("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Flows from source to target\nsource target\na b\nb c\n",
+        "source,target\nsource,mid\nmid,sea\n",
+        "from,to\nrhein/1,dam/a\nrhein/2,rhein/3\n"
+      })
+  void titlesAndRowsMayUseTheWordsOfHeadersAndUnits(String text) throws IOException {
+    options.missing = ImportOptions.Missing.CREATE;
+    options.links = List.of(file(text));
+    graph.load(options, Long.MAX_VALUE);
+    assertThat(graph.links).hasSize(2);
+  }
+
+  @Test
   void aColumnOfUnitsIsData() throws IOException {
-    load("id,unit\nlength,km\nflow,m3/s\n");
+    load("id,unit\nlength,km\nflow,degC\n");
     assertThat(graph.entities).containsOnlyKeys("length", "flow");
   }
 
@@ -78,6 +99,7 @@ class EveryRowTest {
         out.write(member.getBytes(UTF_8));
       }
     }
+    Files.write(file, new byte[512], APPEND);
     load(file);
     assertThat(graph.entities).containsOnlyKeys("a", "b");
 

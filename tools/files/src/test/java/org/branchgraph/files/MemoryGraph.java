@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,15 +37,25 @@ final class MemoryGraph implements Graph {
       var staging = new Staging(options, this, scratch, progress);
       var planned = new AtomicLong();
       for (Sorter step : new Plan(staging, this, scratch, progress, false).steps()) {
-        for (Fact fact : all(step)) {
+        for (List<Fact> together : commits(step)) {
 
           if (planned.incrementAndGet() <= editsMax) {
-            fact.edits().forEach(this::apply);
+            together.forEach(fact -> fact.edits().forEach(this::apply));
           }
         }
       }
       return planned.get();
     }
+  }
+
+  /** The smallest commits that the importer may make. */
+  private static Collection<List<Fact>> commits(Sorter step) {
+    Map<Object, List<Fact>> commits = new LinkedHashMap<>();
+    for (Fact fact : all(step)) {
+      Object commit = fact.name().isEmpty() ? new Object() : fact.name();
+      commits.computeIfAbsent(commit, _ -> new ArrayList<>()).add(fact);
+    }
+    return commits.values();
   }
 
   static List<Fact> all(Sorter sorter) {

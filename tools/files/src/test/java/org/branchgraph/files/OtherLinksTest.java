@@ -156,6 +156,76 @@ class OtherLinksTest {
     assertThat(links()).containsExactly("a link c 0", "b link d 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "up"})
+  void anInterruptedCorrectionIsUndoneByTheEarlierTable(String source) throws IOException {
+    options.sourceColumn = source;
+    options.targetColumn = "to";
+    List<Path> earlier = files("id,up,to\na,a,b\nb,b,c\n");
+    options.entities = options.links = earlier;
+    graph.load(options, Long.MAX_VALUE);
+    List<String> before = links();
+    for (int commits = 1; commits < 6; commits++) {
+      options.entities = options.links = files("id,up,to\na,a,c\nb,b,d\n");
+      graph.load(options, commits);
+      options.entities = options.links = earlier;
+      graph.load(options, Long.MAX_VALUE);
+      assertThat(links()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aRowWithAKeyMovesJustTheLinkWithThatKey() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind,key\na,b,flows,k\n");
+    link("a", "flows", "b", "by hand");
+    river("id,to,kind,key\na,c,flows,k\n");
+    river("id,to,kind,key\na,d,canal,k\n");
+
+    assertThat(links()).containsExactly("a canal d k", "a flows b by hand");
+  }
+
+  @Test
+  void aReachBetweenJunctionsMovesTheLinkWithItsKey() throws IOException {
+    for (String end : List.of("b", "c")) {
+      options.entities =
+          options.links = files("id,source,target,key\nr,a,b,k\ns,a," + end + ",l\n");
+      graph.load(options, Long.MAX_VALUE);
+    }
+
+    assertThat(links()).containsExactly("a link b k", "a link c l");
+  }
+
+  @Test
+  void aRiverLosesOneOfTwoChannelsToTheSameReach() throws IOException {
+    options.linkColumns = List.of("q");
+    river("id,to,q\na,b,1\na,b,2\n");
+    graph.link(new Link("a", "link", "b", "0-2", Map.of("width", 3L)));
+    river("id,to,q\na,b,2\n");
+
+    assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=2}", "a>b:0-2{width=3}");
+  }
+
+  @Test
+  void anUnchangedRiverLeavesLinksWithAllOfItsColumns() throws IOException {
+    river("id,to,km,name\na,b,1,Aare\n");
+    graph.link(new Link("a", "link", "b", "0", Map.of("km", 1L, "name", "Aare")));
+    graph.link(new Link("a", "link", "b", "0-1", Map.of("km", 7L, "name", "Canal")));
+
+    assertThat(river("id,to,km,name\na,b,1,Aare\n")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Without the reach's prop, its link looks like one of another table")
+  void aRowMovesItsLinkAlthoughThePropThatNamedItIsGone() throws IOException {
+    river("id,to\na,b\n");
+    graph.entities.remove("a");
+    graph.put("a", "", Map.of());
+    river("id,to\na,c\n");
+
+    assertThat(links()).containsExactly("a link c 0");
+  }
+
   @Test
   @ExpectedToFail("Only the note tells the links that it wrote from a sign of a correction")
   void anInterruptedImportThatAddsLinksIsFinishedWithoutItsNote() throws IOException {
