@@ -6,8 +6,8 @@
 
 **Cause.** A put writes only what differs, so its commit depended on the whole entity, and was planned again and again.
 
-**Fix.** From the second try on, a put writes all that it is given, and depends only on the entity's header.
+**Fix.** From the second try on, a put writes all that it is given, and depends only on the entity's header. An `add` beside a put of other props is left to the leader, as beside a `set`.
 
-**Cost.** Such a commit stores values that did not change. An `add` to an entity that the same commit puts still depends on that prop.
+**Cost.** Such a commit stores values that did not change. 
 
 **Tests.** `RefusalsTest.manyPutsCommitBesideAWriterOfOneOfTheirEntities`.

@@ -67,17 +67,19 @@ final class PropOperations {
   private void noteReplaced(Edit edit) {
     switch (edit.getKindCase()) {
       case CREATE -> replacedEntities.add(edit.getCreate().getId());
-      case PUT -> replacedEntities.add(edit.getPut().getId());
+      case PUT -> noteReplaced(edit.getPut().getId(), edit.getPut().getPropsList());
       case DELETE -> replacedEntities.add(edit.getDelete());
-      case SET -> {
-        for (Prop prop : edit.getSet().getPropsList()) {
-          ByteString key = Keys.prop(edit.getSet().getId(), prop.getName());
-          work.take(Weights.ENTRY + key.size());
-          work.step(0);
-          replacedProps.add(key);
-        }
-      }
+      case SET -> noteReplaced(edit.getSet().getId(), edit.getSet().getPropsList());
       default -> {}
+    }
+  }
+
+  private void noteReplaced(String id, List<Prop> props) {
+    for (Prop prop : props) {
+      ByteString key = Keys.prop(id, prop.getName());
+      work.take(Weights.ENTRY + key.size());
+      work.step(0);
+      replacedProps.add(key);
     }
   }
 

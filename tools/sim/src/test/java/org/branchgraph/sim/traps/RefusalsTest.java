@@ -105,8 +105,11 @@ class RefusalsTest {
           SimTransaction puts = stage.via(2).weak();
           ids.forEach(
               id -> puts.put(id, "Gauge", Map.of("name", "new", "unit", "m"), ByteString.EMPTY));
+          long adds = stage.world.seed() % 2;
+          if (adds == 1) {
+            puts.add("g0", Map.of("readings", 1));
+          }
           Promise<Long> committed = stage.attempt(puts::commit);
-          long adds = 0;
           for (; !committed.isDone(); adds++) {
             stage.via(0).write(tx -> tx.add("g0", Map.of("readings", 1)));
             stage.world.sleep(20);
