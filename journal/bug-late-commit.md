@@ -6,7 +6,7 @@
 
 **Cause.** A request's timeout started when the node read it.
 
-**Fix.** Clients date each batch by the cluster's clock as they reckon it. The time on the way counts against a commit's timeout. A commit that is over 2 s late, or half its timeout, is answered as unfinished, which a living client answers by sending it again and a dead one does not. So a long timeout is no loophole, and a leap of the clock costs a round trip and no error. The gateway gives the shards its deadline in the same way.
+**Fix.** Clients date each batch by the cluster's clock as they reckon it. The time on the way counts against a commit's timeout. A commit that is over 2 s late is answered as unfinished, which a living client answers by sending it again and a dead one does not. So a long timeout is no loophole, and a leap of the clock costs a round trip and no error. The gateway gives the shards its deadline in the same way.
 
 **Cost.** A few bytes for each batch. A client that does not date its batches is served as before.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A purge does not wait for open snapshots, and the shards then forget the layer, which makes it look empty.
 
-**Fix.** After each read the gateway looks whether the branch's row is gone or past the horizon, and raises `Expired`.
+**Fix.** The first fix missed reads of kept links, which take another path. After each request that reads, the gateway looks whether the branch's row is gone or past the horizon, and raises `Expired`.
 
 **Cost.** A look-up in memory.
 

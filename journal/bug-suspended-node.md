@@ -10,6 +10,6 @@
 
 **Still open** for a client that first connects after the suspension, until the node hears from a peer or an older client. Nothing that the node or that client can see tells such a run from one without a suspension. Only a round trip to a majority for every weak read would, and then none could be served in a partition.
 
-**Cost.** A client that lies about the time makes its node compare clocks.
+**Cost.** A client with the wrong time makes its node compare clocks, once in 10 s. At first there was no such limit, and a tester's pings held up everybody's weak reads (`aClientWithTheWrongTimeDoesNotHoldUpOthersWeakReads`).
 
 **Tests.** `TrueSnapshotsTest.aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed`; the open case is `TrueSnapshotsTest.aNewClientOfASuspendedNodeIsToldTheTrueAge`.

@@ -17,6 +17,8 @@ public final class ClusterClock implements Clock {
 
   private static final long STANDSTILL_MIN = Stamps.SECOND;
 
+  private static final long DOUBTS_APART = 10 * Stamps.SECOND;
+
   private final Lane lane;
   private final LongSupplier wallMicros;
   private final long startMicros;
@@ -27,6 +29,8 @@ public final class ClusterClock implements Clock {
   private volatile long checkedWallLead;
   private volatile long runningSince;
   private volatile Runnable onDoubt = () -> {};
+  private long doubtedAt;
+  private long offsetWhenDoubted;
   private final AtomicLong reportedStandstill = new AtomicLong();
   private final AtomicLong recalled = new AtomicLong();
 
@@ -70,7 +74,13 @@ public final class ClusterClock implements Clock {
   }
 
   @Override
-  public void doubt() {
+  public synchronized void doubt() {
+    // Any client can raise one, so a doubt that has not moved the clock is not soon heard again.
+    if (own() < doubtedAt + DOUBTS_APART && offset - offsetWhenDoubted < STANDSTILL_MIN) {
+      return;
+    }
+    doubtedAt = own();
+    offsetWhenDoubted = offset;
     reportedStandstill.addAndGet(2 * STANDSTILL_MIN);
     onDoubt.run();
   }

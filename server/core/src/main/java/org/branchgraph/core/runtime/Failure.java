@@ -33,7 +33,11 @@ public final class Failure extends RuntimeException {
     CUT_OFF(ErrorCode.UNAVAILABLE),
     /** Nothing was done: an entity's props must be measured before more are set. */
     NEAR_LIMIT(ErrorCode.INTERNAL),
-    CONDITION_FAILED(ErrorCode.CONDITION_FAILED);
+    CONDITION_FAILED(ErrorCode.CONDITION_FAILED),
+    /**
+     * Nothing was done: the commit might be stamped below an acknowledged one of the same record.
+     */
+    UNORDERED(ErrorCode.UNAVAILABLE);
 
     private final ErrorCode code;
 

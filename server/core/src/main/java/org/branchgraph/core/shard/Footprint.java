@@ -203,7 +203,6 @@ final class Footprint {
   boolean competesWith(Footprint other, long position) {
     return readsWritesOf(other, position)
         || other.readsWritesOf(this, position)
-        || overwrites(other, position)
         || ((hasOperations() || other.hasOperations())
             && touchesPropsAt(position)
             && other.touchesPropsAt(position));

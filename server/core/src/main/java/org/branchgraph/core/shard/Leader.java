@@ -226,6 +226,13 @@ final class Leader {
     requireWelcome(request);
     validation.requireReadsHold();
     Locks.Hold clash = locks.clashing(footprint, hold -> !hold.isLeaseOf(request.getClaim()));
+    // A prepare that has been applied may have been acknowledged, at a stamp that is not known
+    // here.
+    if (clash == null
+        && !request.getAfterAllAcknowledged()
+        && locks.overwritesPrepare(footprint, state.closed())) {
+      throw Failure.Kind.UNORDERED.because("another commit of the same record is under way");
+    }
     return clash == null && footprint.hasOperations()
         ? new Escrow(replica, request).obstacle()
         : clash;

@@ -52,9 +52,8 @@ final class Locks {
     }
 
     /**
-     * A prepare's stamp may still rise, and it may have been acknowledged. So what it read must not
-     * change meanwhile, and what it writes must not be written under a stamp that could turn out
-     * lower. A logged commit or a decided one has its place, and any later write comes after it.
+     * A prepare's stamp may still rise, so what it read must not change meanwhile. A logged commit
+     * or a decided one has its place, and any later write comes after it.
      */
     boolean guardsReads() {
       return claim != null && !decided.isDone();
@@ -199,13 +198,27 @@ final class Locks {
     return null;
   }
 
+  /** Whether an undecided prepare at or below the stamp writes one of the same records. */
+  boolean overwritesPrepare(Footprint footprint, long upTo) {
+    for (int i = 0; i < footprint.size(); i++) {
+      long position = footprint.position(i);
+      for (Hold hold : at(position)) {
+        if (hold.stamp <= upTo
+            && hold.guardsReads()
+            && footprint.overwrites(hold.footprint, position)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private static boolean clashesAt(long position, Footprint footprint, Hold hold) {
     return footprint.readsWritesOf(hold.footprint, position)
         || (hold.claim != null && footprint.operatesOnWritesOf(hold.footprint, position))
         || (hold.guardsReads()
             && (hold.footprint.readsWritesOf(footprint, position)
-                || hold.footprint.operatesOnWritesOf(footprint, position)
-                || footprint.overwrites(hold.footprint, position)));
+                || hold.footprint.operatesOnWritesOf(footprint, position)));
   }
 
   @Nullable Hold first(long position, Predicate<Hold> counts) {

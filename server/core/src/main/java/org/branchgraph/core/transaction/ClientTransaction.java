@@ -43,6 +43,7 @@ final class ClientTransaction {
 
   private int edits;
   private int lateCommits;
+  private @Nullable Deadline resendBy;
   private long bytes;
   private boolean endsAfterProps;
   private boolean busy;
@@ -99,7 +100,10 @@ final class ClientTransaction {
       long weight = request.getEditsCount() == 0 ? 0 : Weights.ofEdits(request.getEditsList());
       account.keep(weight);
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
-      open.setDeadline(deadline.chargedTo(requests));
+      // A commit that is sent again has only what was left of its time.
+      Deadline due = resendBy == null ? deadline : deadline.within(resendBy.millisLeft());
+      resendBy = late ? due : null;
+      open.setDeadline(due.chargedTo(requests));
       buffer(open, request, weight);
       if (!request.getSnapshotUnseen()) {
         open.pinSnapshot();
@@ -107,6 +111,9 @@ final class ClientTransaction {
       open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
       // Read afterwards: a rollback may end the transaction while the operation waits.
       over = operate(open, request, late, reply) || over;
+      if (!request.hasCommit() && open.snapshot() != 0) {
+        open.layers().requireUnerased();
+      }
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(open.snapshotAgeMillis()));
     } catch (RuntimeException failure) {
       over = true;

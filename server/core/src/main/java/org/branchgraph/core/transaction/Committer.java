@@ -7,6 +7,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNORDERED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.branchgraph.core.shard.Router;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Stamped;
 import org.branchgraph.core.transaction.Participants.Share;
+import org.branchgraph.core.view.Views;
 
 /**
  * Drives one commit to its end. No request is ever sent twice: an attempt with no answer is settled
@@ -38,10 +40,13 @@ final class Committer {
   /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
   private static final int FEW_SHARDS = 32;
 
+  private static final long BARRIER_MILLIS = 2000;
+  private static final int TRIES_BEFORE_WIDE_BARRIER = 3;
   private static final long PART_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
 
   private final Router router;
   private final Clock clock;
+  private final Views views;
   private final Outcomes outcomes;
   private final ReplicaRoom room;
   private final Deadline deadline;
@@ -49,16 +54,22 @@ final class Committer {
   private int unanswered;
 
   /** What all of a lane's commits share. */
-  record Factory(Router router, Clock clock, Outcomes outcomes, ReplicaRoom room) {
+  record Factory(Router router, Clock clock, Views views, Outcomes outcomes, ReplicaRoom room) {
     Committer until(Deadline deadline) {
-      return new Committer(router, clock, outcomes, room, deadline);
+      return new Committer(router, clock, views, outcomes, room, deadline);
     }
   }
 
   private Committer(
-      Router router, Clock clock, Outcomes outcomes, ReplicaRoom room, Deadline deadline) {
+      Router router,
+      Clock clock,
+      Views views,
+      Outcomes outcomes,
+      ReplicaRoom room,
+      Deadline deadline) {
     this.router = router;
     this.clock = clock;
+    this.views = views;
     this.outcomes = outcomes;
     this.room = room;
     this.deadline = deadline;
@@ -83,7 +94,9 @@ final class Committer {
               return attempt(split(map, whole.setAttempt(++attempts).build()));
             });
       } catch (Failure failure) {
-        if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
+        if (failure.kind() == UNORDERED) {
+          placeAfterAllAcknowledged(whole, tries);
+        } else if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
           throw failure;
         }
         deadline.backOff(tries, failure);
@@ -100,6 +113,28 @@ final class Committer {
       }
       author.requireWriterOf(branch);
       whole.setPermittedIn(map.version());
+    }
+  }
+
+  /**
+   * To wait for the other commit's decision would have prepares wait for each other, and most of
+   * them abort.
+   */
+  private void placeAfterAllAcknowledged(CommitRequest.Builder whole, int tries) {
+    CatalogView map = router.map();
+    Branch branch = map.branch(whole.getLayer());
+    boolean wide = map.firstShardsOf(whole.getLayer(), FEW_SHARDS + 1).size() > FEW_SHARDS;
+    if (branch == null || branch.getMirror() || (wide && tries < TRIES_BEFORE_WIDE_BARRIER)) {
+      return;
+    }
+    try {
+      long latest = views.latest(branch, deadline.halfWithin(BARRIER_MILLIS)).stamp();
+      whole.setAfter(Math.max(whole.getAfter(), latest)).setAfterAllAcknowledged(true);
+    } catch (Failure failure) {
+      // Some other shard may be down. The next try can still pass once the decision has come.
+      if (!failure.isTransient()) {
+        throw failure;
+      }
     }
   }
 

@@ -48,7 +48,8 @@ public final class Gateway {
             reader,
             heap,
             new SnapshotFactory(clock, new SnapshotFloor(clock), views, router, fallbacks),
-            new Committer.Factory(router, clock, outcomes, new ReplicaRoom(rpc, router, heap)));
+            new Committer.Factory(
+                router, clock, views, outcomes, new ReplicaRoom(rpc, router, heap)));
     sessions =
         new Sessions(
             rpc.lane(),

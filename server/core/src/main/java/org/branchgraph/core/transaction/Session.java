@@ -137,10 +137,16 @@ public final class Session {
     admission.beginRequest();
     long travelled = request.hasCommit() ? travelledMillis : 0;
     ClientTransaction known = open.get(request.getTransaction());
+    // Its sender has long left, or else the clock has leapt and the time means nothing.
+    boolean overdue = travelled >= 2 * millisLeft;
     // A client that has sent its commit again was alive just now, on a link that may be slow.
-    long limit = known != null && known.wasLate() ? millisLeft : TRAVEL_MILLIS_MAX;
-    boolean late = travelled > Math.min(limit, millisLeft / 2);
-    lane.spawn(() -> serve(request, late, late ? millisLeft : millisLeft - travelled))
+    boolean late =
+        overdue
+            || (travelled > TRAVEL_MILLIS_MAX
+                && travelled < millisLeft
+                && (known == null || !known.wasLate()));
+    lane.spawn(
+            () -> serve(request, late, overdue ? millisLeft : Math.max(0, millisLeft - travelled)))
         .onDone(
             done -> {
               inFlight--;

@@ -156,7 +156,7 @@ public final class Transaction extends Bag.Member {
       payForReadSet(spans);
     }
     List<Page> pages = snapshot.read(spans, limit, content, deadline());
-    layers.requireUnerased();
+
     if (steps.isEmpty()) {
       return pages;
     }

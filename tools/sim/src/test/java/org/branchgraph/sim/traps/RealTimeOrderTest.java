@@ -2,6 +2,8 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -47,6 +49,28 @@ class RealTimeOrderTest {
     long earlier = stage.via(2).write(first.andThen(tx -> tx.set(stage.right, Map.of("level", 1))));
 
     assertThat(stage.via(0).write(second)).isGreaterThan(earlier);
+  }
+
+  @Test
+  void manyWritersOfTheSameRecordsOnSeveralShardsAllCommit() {
+    Stage.playOnce(
+        stage -> {
+          stage.world.network().setDelay(1, 20);
+          List<SimBranch> clients = List.of(stage.via(0), stage.via(1), stage.via(2));
+          List<Promise<Long>> commits = new ArrayList<>();
+          for (int i = 0; i < 1500; i++) {
+            SimTransaction tx = clients.get(i % 3).weak();
+            tx.set(stage.left, Map.of("level", i));
+            tx.set(stage.right, Map.of("level", i));
+            commits.add(stage.attempt(tx::commit));
+            stage.world.sleep(i % 2);
+          }
+
+          List<Long> stamps = Promise.awaitAll(commits);
+          assertThat(stamps).doesNotContain(0L);
+          long last = stamps.indexOf(Collections.max(stamps));
+          assertThat(List.of(stage.level(stage.left), stage.level(stage.right))).containsOnly(last);
+        });
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.branchgraph.api.Revision;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
@@ -49,6 +50,24 @@ class TrueSnapshotsTest {
             assertThat(stage.main.at(stamp).get(stage.left))
                 .isEqualTo(stage.main.at(revision.getStamp()).get(stage.left));
           }
+        });
+  }
+
+  @Test
+  void aClientWithTheWrongTimeDoesNotHoldUpOthersWeakReads() {
+    Stage.playOnce(
+        stage -> {
+          Gateway gateway = stage.node(2).gateway();
+          SimBranch reader = stage.via(2);
+          reader.weak().get(stage.left);
+          gateway.lane().execute(() -> gateway.lane().every(1, gateway.clock()::doubt));
+          long began = stage.world.millis();
+          for (int i = 0; i < 20; i++) {
+            stage.world.sleep(10);
+            reader.weak().get(stage.left);
+          }
+
+          assertThat(stage.world.millis() - began).isLessThan(1000);
         });
   }
 
