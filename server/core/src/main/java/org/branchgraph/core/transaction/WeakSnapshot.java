@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * is merely slow ends in a refusal.
  *
  * <p>The clock tells the age only of commits from its own era. So a read that may lack one from
- * another era is stale, whatever its stamp.
+ * another era is stale and of any age, whatever its stamp.
  */
 final class WeakSnapshot implements Snapshot {
   /** An idle shard closes a stamp every second, and what it has closed is all that there is. */
@@ -78,6 +78,7 @@ final class WeakSnapshot implements Snapshot {
   private boolean droppedBack;
   private boolean mayBeStale;
   private boolean stale;
+  private boolean fromAnotherEra;
   private long ageMillis;
   private boolean behindFence;
 
@@ -192,7 +193,7 @@ final class WeakSnapshot implements Snapshot {
     } else if (first && isPresent()) {
       views.branch(BranchRef.of(layers.branch()), deadline);
     }
-    stale |= reply.era() != era && !isPresent();
+    fromAnotherEra |= reply.era() != era && !isPresent();
     noteAge(reply.ahead());
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     long horizon = Math.max(reply.horizon(), layers.catalog().view().horizon());
@@ -330,7 +331,9 @@ final class WeakSnapshot implements Snapshot {
     ageMillis =
         Math.max(
             ageMillis,
-            takenAt == 0 ? Long.MAX_VALUE : Math.max(millis, stale ? STALE_AGE_MILLIS : 0));
+            takenAt == 0 || fromAnotherEra
+                ? Long.MAX_VALUE
+                : Math.max(millis, stale ? STALE_AGE_MILLIS : 0));
   }
 
   /** By how much it may trail the moment at which it was taken. */

@@ -125,7 +125,7 @@ class ClockRestartTest {
                 || !Props.toMap(gauge.getPropsList()).equals(Map.of("level", level))) {
               assertThat(read.snapshotAgeMillis())
                   .as("the age of a read that lacks a commit of %d ms ago", sinceCommit)
-                  .isGreaterThan(5000);
+                  .isGreaterThan(Math.max(5000, sinceCommit));
             }
           }
         });
