@@ -6,7 +6,7 @@
 
 **Cause.** The walk did not follow links, and took every name with `_` in front for a marker.
 
-**Fix.** It follows links, and refuses a table with such a name.
+**Fix.** It follows links outside hidden folders, and refuses one to a folder above it, and a table with such a name.
 
 **Cost.** None.
 

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Still open.** A worker in which only other threads call `commit_async` has no handler, and its pool ends it at once. Installing one whenever a worker connects would make every worker that is inside a long compiled call outlive `terminate()`, so that was not done. The second case of the test is expected to fail.
+
 **Test.** `test_a_worker_defers_its_termination_whichever_thread_committed_first`.

@@ -11,7 +11,7 @@ import pytest
 
 from branchgraph import Branch, Error, Unavailable, _pace, connect
 from branchgraph._nodes import Attempts
-from branchgraph.v1 import branches_pb2, graph_pb2
+from branchgraph.v1 import branches_pb2, compare_pb2, graph_pb2
 from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
 
 OVERLOADED = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, overloaded=True, message="overloaded")
@@ -161,3 +161,12 @@ def test_a_cluster_without_tickets_forks_but_is_not_asked_for_what_it_would_igno
     assert fork.name == fork._ref == "wet"
     with pytest.raises(Error, match="upgrade it first"):
         fork.merge_into(main, types=["Dam"])
+
+
+def test_a_revision_from_an_earlier_release_has_its_time(
+    stubs: list[Stub], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    main = led_by_first(stubs)
+    page = compare_pb2.Revisions(revisions=[compare_pb2.Revision(unix_millis=86_400_000)])
+    monkeypatch.setattr(main._nodes, "call", lambda *_: page)
+    assert [revision.time.day for revision in main.history("a")] == [2]

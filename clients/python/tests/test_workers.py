@@ -24,17 +24,24 @@ def test_the_tasks_of_a_worker_share_one_client(branch: Branch) -> None:
     assert props(branch) == {"flow": 21}
 
 
-def commit_in_two_threads(branch: Branch) -> bool:
+def commit_in_two_threads(branch: Branch, in_main_too: bool) -> bool:
     helper = threading.Thread(target=lambda: branch.transaction().commit_async().result())
     helper.start()
     helper.join()
-    branch.transaction().commit_async().result()
+    if in_main_too:
+        branch.transaction().commit_async().result()
     return callable(signal.getsignal(signal.SIGTERM))
 
 
-def test_a_worker_defers_its_termination_whichever_thread_committed_first(branch: Branch) -> None:
+_NO_HANDLER = pytest.mark.xfail(strict=True, reason="only the main thread can install a handler")
+
+
+@pytest.mark.parametrize("in_main_too", [True, pytest.param(False, marks=_NO_HANDLER)])
+def test_a_worker_defers_its_termination_whichever_thread_committed_first(
+    branch: Branch, in_main_too: bool
+) -> None:
     with multiprocessing.get_context("spawn").Pool(1) as pool:
-        assert pool.apply(commit_in_two_threads, [branch])
+        assert pool.apply(commit_in_two_threads, [branch, in_main_too])
 
 
 def test_a_copy_has_the_senders_commits(branch: Branch) -> None:

@@ -161,7 +161,8 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
         page = nodes.call("Compare/History", request, compare_pb2.Revisions)
         for revision in page.revisions:
             change = _entity_change(revision.change)
-            time = datetime.fromtimestamp(revision.unix_micros / 1e6, timezone.utc)
+            micros = revision.unix_micros or 1000 * revision.unix_millis  # From an earlier release.
+            time = datetime.fromtimestamp(micros / 1e6, timezone.utc)
             yield Revision(
                 revision.stamp,
                 time,

@@ -1,12 +1,13 @@
 package org.branchgraph.files;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ final class Partition {
   private static final Pattern FOLDER = Pattern.compile("(?<name>[^=]+)=(?<value>.*)");
   private static final Pattern PART = Pattern.compile("part[-.]\\d.*|data_\\d+\\..*");
   private static final Pattern UNDERSCORED_TABLE =
-      Pattern.compile("([^._/][^/]*/)*_[^=/]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
+      Pattern.compile("_[^=]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
+  private static final Pattern HIDDEN = Pattern.compile("[._][^=]*");
   private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "");
 
   private Partition() {}
@@ -50,27 +52,34 @@ final class Partition {
 
   /** A folder's files in order, without the markers and checksums that lie beside the parts. */
   static List<Path> parts(Path folder) throws IOException {
-    try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      List<Path> parts =
-          all.filter(path -> !Files.isDirectory(path))
-              .filter(path -> !isHidden(folder, path))
-              .sorted()
-              .toList();
-      if (parts.isEmpty()) {
-        throw new BadFileException(folder, "the folder holds no files");
-      }
-      return parts;
+    List<Path> parts = new ArrayList<>();
+    collect(folder, List.of(), parts);
+    if (parts.isEmpty()) {
+      throw new BadFileException(folder, "the folder holds no files");
     }
+    return parts.stream().sorted().toList();
   }
 
-  private static boolean isHidden(Path folder, Path file) {
-    String name = folder.relativize(file).toString();
-    if (UNDERSCORED_TABLE.matcher(name).matches()) {
-      throw new BadFileException(
-          file,
-          "a name with _ in front marks what is no part of the data; rename it, or move it away");
+  private static void collect(Path folder, List<Path> above, List<Path> parts) throws IOException {
+    Path real = folder.toRealPath();
+    if (above.stream().anyMatch(each -> each.startsWith(real))) {
+      throw new BadFileException(folder, "it is a link to a folder above it; remove the link");
     }
-    return name.matches("(.*/)?[._][^=/]*(/.*)?");
+    for (Path entry : MoreFiles.listFiles(folder)) {
+      String name = String.valueOf(entry.getFileName());
+      if (UNDERSCORED_TABLE.matcher(name).matches()) {
+        throw new BadFileException(
+            entry,
+            "a name with _ in front marks what is no part of the data; rename it, or move it away");
+      } else if (HIDDEN.matcher(name).matches()) {
+        continue;
+      }
+      if (Files.isDirectory(entry)) {
+        collect(entry, Stream.concat(above.stream(), Stream.of(real)).toList(), parts);
+      } else {
+        parts.add(entry);
+      }
+    }
   }
 
   private static String unescape(String text) {

@@ -137,7 +137,9 @@ final class Staging {
   private void noteDefaultLinkType() {
     List<Sheet> all = sheets.stream().filter(sheet -> sheet.file.kind().hasLinks()).toList();
     List<Sheet> headed = all.stream().filter(sheet -> !sheet.linkColumns.isEmpty()).toList();
-    if (headed.isEmpty() && !all.isEmpty() && options.existing == Existing.REPLACE_ALL) {
+    if (headed.isEmpty()
+        && all.stream().anyMatch(sheet -> !(sheet.table instanceof JsonLinesFile))
+        && options.existing == Existing.REPLACE_ALL) {
       throw new BadFileException(
           all.getFirst().file.path(),
           "it is empty, so --replace-all would remove every imported link; give it a header if that is meant");

@@ -115,9 +115,13 @@ class EveryRowTest {
     Files.writeString(parts.resolve("_SUCCESS"), "");
     Files.writeString(moved.resolve("south.csv"), "id\nb\n");
     Files.createSymbolicLink(parts.resolve("basin=2"), moved);
+    Files.createSymbolicLink(Files.createDirectory(parts.resolve(".venv")).resolve("up"), dir);
     load(Files.createSymbolicLink(dir.resolve("current"), parts));
     assertThat(graph.entities).containsOnlyKeys("a", "b");
 
+    Path loop = Files.createSymbolicLink(parts.resolve("up"), dir);
+    assertThatThrownBy(() -> load(parts)).hasMessageContaining("a folder above it");
+    Files.delete(loop);
     Files.writeString(parts.resolve("_west.csv"), "id\nc\n");
     assertThatThrownBy(() -> load(parts)).hasMessageContainingAll("_west.csv", "rename");
   }
