@@ -1,4 +1,4 @@
-# Sync and collection took memory outside the budget
+# Sync, merges and collection took memory outside the budget
 
 **Found by** a model, testing independently, and known from the code. I then showed it for sync: one backup beside one sync, of 16 forks with 16 MiB of content each, killed a node of 512 MB.
 
@@ -9,6 +9,9 @@ If not even the first finds room, it is cut alone and waits in line. Collection 
 So it counts its bytes regardless (`Account.claim`), and waits while the budget is overdrawn. The queues for slow peers were counted already.
 
 `check` read every replica's page outside the budget too. Three at once, on large entities, called a healthy node down. It now draws first, and waits longer for a larger page.
+
+Eight merges at once, of entities with 15 MB of props and 16 MiB of content, killed two nodes of three. A merge now draws for each page that it compares or copies.
+It goes by the base's and the source's sizes, so an entity that is large only in the target is still read unpaid.
 
 **Cost.** Syncs of large content go one chunk at a time on a small heap. While a large mark is held, the largest requests wait or are refused.
 

@@ -26,6 +26,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.sync.GlobalBranch;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class Merge {
   private static final int PAGE_RECORDS_MAX = 2500;
   private static final int PAGE_BYTES = 4 << 20;
+  private static final int COPIES = 5;
 
   /** A small change can bring a large entity with it, so pages start small. */
   private static final int FIRST_PAGE_RECORDS = 64;
@@ -312,8 +314,13 @@ final class Merge {
     int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
     int records = Math.min(FIRST_PAGE_RECORDS, most);
     for (Span span = whole; span != null; ) {
-      Difference.Slice changes = difference.page(span, records, deadline.get());
-      decide.accept(changes);
+      Difference.Slice changes;
+      try (Account account = gateway.heap().open()) {
+        Deadline paid = deadline.get().chargedTo(account);
+        changes = difference.page(span, records, paid);
+        account.cover(weightOfDeciding(changes), paid);
+        decide.accept(changes);
+      }
       long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
       records =
           Math.clamp(Math.min(4L * records, (long) records * PAGE_BYTES / (bytes + 1)), 1, most);
@@ -321,6 +328,17 @@ final class Merge {
       hashesDone += Slices.hashes(Spans.covered(span, page));
       span = Spans.after(span, page);
     }
+  }
+
+  /** The entities are decoded for each side, and their contents are copied one by one. */
+  private static long weightOfDeciding(Difference.Slice changes) {
+    long states = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
+    long content =
+        changes.entities().stream()
+            .mapToLong(each -> each.getAfter().getContentSize())
+            .max()
+            .orElse(0);
+    return COPIES * (states + content);
   }
 
   private Side side(Supplier<View> view) {

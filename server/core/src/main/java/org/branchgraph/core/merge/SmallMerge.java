@@ -14,6 +14,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.Gateway;
@@ -38,6 +39,7 @@ final class SmallMerge implements Outcome {
   private final Deadline deadline;
   private final Deadline patience;
   private final NavigableMap<ByteString, Version> writes = new TreeMap<>(Spans.ORDER);
+  private final Account memory;
   private long records;
   private long bytes;
 
@@ -46,6 +48,7 @@ final class SmallMerge implements Outcome {
     this.request = request;
     this.source = source;
     this.deadline = deadline;
+    memory = gateway.heap().open();
     patience = deadline.halfWithin(PATIENCE_MILLIS);
   }
 
@@ -56,7 +59,7 @@ final class SmallMerge implements Outcome {
 
   /** Empty if the merge is too large. */
   Optional<MergeResult> into(int target, Caller caller) {
-    try {
+    try (memory) {
       return Optional.of(
           gateway.transactions().run(target, true, deadline, tx -> attempt(tx, caller)));
     } catch (Failure failure) {
@@ -139,6 +142,7 @@ final class SmallMerge implements Outcome {
     if (isTooLarge()) {
       throw INVALID_ARGUMENT.because("the merge is too large for a transaction");
     }
+    memory.claim(bytes, gateway.lane());
   }
 
   private boolean isTooLarge() {

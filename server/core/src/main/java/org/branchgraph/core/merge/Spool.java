@@ -15,6 +15,8 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.sync.LayerWriter;
@@ -33,6 +35,9 @@ final class Spool implements Outcome {
   private static final int BUFFER_RECORDS = 10_000;
   static final int BUFFER_BYTES = 4 << 20;
   private static final int FIBERS = 8;
+
+  /** Of a page that is read here, sent to a shard, and logged and applied by a replica. */
+  private static final int COPIES = 8;
 
   private final Driver driver;
   private final Gateway gateway;
@@ -135,13 +140,23 @@ final class Spool implements Outcome {
         FIBERS,
         whole -> {
           for (Span span = whole; span != null; ) {
-            Page page =
-                read(stored().spec(bufferRecords, true).setSince(KEPT), List.of(span)).getFirst();
-            target.put(Pages.versions(page), driver.step());
+            Page page = copyPage(span, target);
             progress.accept((double) Slices.hashes(Spans.covered(span, page)) / Spans.HASHES);
             span = Spans.after(span, page);
           }
         });
+  }
+
+  /** Returns only where the page ended. */
+  private Page copyPage(Span span, LayerWriter target) {
+    try (Account account = gateway.heap().open()) {
+      Deadline paid = driver.step().chargedTo(account);
+      ScanSpec spec = stored().spec(bufferRecords, true).setSince(KEPT).build();
+      Page page = gateway.reader().layers().scan(spec, span, paid);
+      account.cover((long) COPIES * page.bytes(), paid);
+      target.put(Pages.versions(page), driver.step());
+      return Pages.EMPTY.resumingAt(page.getResume());
+    }
   }
 
   private Layer stored() {

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Table;
@@ -54,6 +56,22 @@ class JobMemoryTest {
         pair -> {
           pair.source.populate("main", "r", 500);
           waitsForMemory(pair.source, () -> pair.source.client.collect(false));
+        });
+  }
+
+  @Test
+  void aMergeWaitsForMemory() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site site = pair.source;
+          site.branch("main").fork("wet");
+          site.populate("wet", "r", 500);
+          var request = MergeRequest.newBuilder().setSource("wet").setTarget("main");
+          waitsForMemory(
+              site, () -> site.client.call(MergesGrpc.getMergeMethod(), request.build()));
+          assertThat(site.digest("main")).isEqualTo(site.digest("wet"));
         });
   }
 
