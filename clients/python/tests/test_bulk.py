@@ -217,7 +217,7 @@ def test_a_small_heap_takes_a_frame_of_five_columns_and_refuses_ten(tmp_path: Pa
         cluster.down()
 
 
-def test_a_small_heap_takes_and_returns_an_entity_full_of_lists(tmp_path: Path) -> None:
+def test_a_small_heap_takes_and_returns_entities_near_their_limit(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path / "cluster", "--jvm-option=-Xmx512m")
     try:
         with cluster.connect(timeout=120) as db:
@@ -225,6 +225,11 @@ def test_a_small_heap_takes_and_returns_an_entity_full_of_lists(tmp_path: Path) 
             series = {f"q{day}": [day + 0.5] * 90_000 for day in range(15)}
             main.run(lambda tx: tx.create("gauge", props=series, kept=True), "weak")
             assert props(main, "gauge") == series
+            texts = {f"t{day}": "x" * 1_000_000 for day in range(15)}
+            for id in "ab":
+                with main.transaction("weak") as tx:
+                    tx.create(id, props=texts, kept=True)
+            assert [row.props == texts for row in db.rows("main", ["a", "b"])] == [True, True]
     finally:
         cluster.down()
 

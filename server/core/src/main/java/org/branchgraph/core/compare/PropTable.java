@@ -92,12 +92,14 @@ final class PropTable {
                     deadline.giveWay("reading the table");
                     try (Account reads = gateway.heap().open()) {
                       View view = Snapshots.view(catalog, each.getSnapshot());
-                      return rows(
-                          each,
-                          view,
-                          request,
-                          prop -> count(prop, bytes, results),
-                          deadline.chargedTo(reads));
+                      Deadline paid = deadline.chargedTo(reads);
+                      List<TableRow> rows =
+                          rows(each, view, request, prop -> count(prop, bytes, paid), paid);
+                      // Handed over only now, or a large branch's two accounts would crowd each
+                      // other.
+                      rows.forEach(
+                          row -> row.getPropsList().forEach(prop -> results.add(weight(prop))));
+                      return rows;
                     }
                   }));
     }
@@ -142,8 +144,12 @@ final class PropTable {
     return rows;
   }
 
-  private static void count(Prop prop, LongAdder bytes, Account results) {
-    results.keep(PROP_OVERHEAD_BYTES + 2L * prop.getSerializedSize());
+  private static long weight(Prop prop) {
+    return PROP_OVERHEAD_BYTES + 2L * prop.getSerializedSize();
+  }
+
+  private static void count(Prop prop, LongAdder bytes, Deadline deadline) {
+    deadline.account().take(weight(prop), deadline);
     bytes.add(prop.getSerializedSize());
     if (bytes.sum() > READ_BYTES_MAX) {
       throw INVALID_ARGUMENT.because(
