@@ -69,13 +69,23 @@ final class Absences {
       return new Trust(
           !upgraded && !forgotten,
           upgraded,
-          Math.max(upgradedAt - catalog.retention(), forgotten ? catalog.horizon() : 0),
+          Math.max(
+              upgradedAt - catalog.retention(), forgotten ? prunedUntil(catalog, branches) : 0),
           upgraded
               && branches.stream()
                   .anyMatch(
                       branch ->
                           Descents.isCopied(branch)
                               || descents.of(branch).getMergesUnknownUntil() != 0));
+    }
+
+    /**
+     * A restored branch was pruned by the original's horizon, which this cluster's may be behind.
+     */
+    private static long prunedUntil(CatalogView catalog, List<Branch> branches) {
+      return branches.stream()
+          .mapToLong(branch -> branch.getRestoredAt() - catalog.retention())
+          .reduce(catalog.horizon(), Math::max);
     }
 
     /** Whether the layer is a copy of one of the side's own, at a stamp that this has not kept. */

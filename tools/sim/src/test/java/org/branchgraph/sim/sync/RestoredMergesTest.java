@@ -8,12 +8,15 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.MergeConflict;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges whose bases or remains a backup does not get from the catalog's pins. */
 class RestoredMergesTest {
-  @Test
-  void whatWasCollectedSinceAForgottenBaseIsNotTakenForDeleted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWentLongAgoSinceAForgottenBaseIsNotTakenForDeleted(boolean tombstoneStays) {
     play(
         2,
         home -> {
@@ -21,7 +24,12 @@ class RestoredMergesTest {
           home.sync("main", lab, "basin");
           lab.fork("basin/main", "study");
           home.site.forgetPartners();
-          home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1"));
+          if (tombstoneStays) {
+            home.site.tag("main", "before", 0);
+            home.site.remove("main", "r1");
+          } else {
+            home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1"));
+          }
           home.age();
           lab.sync("study", home, "lab");
           home.fork("lab/study", "review");

@@ -72,7 +72,8 @@ class RoundTripTest {
       Operator operator = both.get(side);
       Chain last = backUp(operator, chains.get(side));
       Site heir = restore(operator, last, "last" + side);
-      if (!last.merges().isEmpty()) {
+      // With garbage, the original may prune remains before it is asked.
+      if (!hasGarbage(world)) {
         assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
       }
       restore(operator, world.pick(chains.get(side)), "any" + side);
@@ -114,7 +115,10 @@ class RoundTripTest {
     Site heir = new Site(operator.site.world, operator.site.cluster.spec().named(name));
     assertThat(heir.restore(chain.chunks(), chain.manifests()).getLostTagsList()).isEmpty();
     assertThat(snapshots(heir, 0)).isEqualTo(chain.snapshots());
-    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), isTwoWay(heir.world));
+    boolean hasMirrors =
+        chain.manifests().getLast().getBranchesList().stream()
+            .anyMatch(Manifest.Entry::hasMirrorOf);
+    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors);
     heir.assertSound();
     return heir;
   }
