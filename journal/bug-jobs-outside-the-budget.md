@@ -11,7 +11,7 @@ So it counts its bytes regardless (`Account.claim`), and waits while the budget 
 `check` read every replica's page outside the budget too. Three at once, on large entities, called a healthy node down. It now draws first, and waits longer for a larger page.
 
 Eight merges at once, of entities with 15 MB of props and 16 MiB of content, killed two nodes of three. A merge now draws for each page that it compares or copies.
-It goes by the base's and the source's sizes, so an entity that is large only in the target is still read unpaid.
+It goes by the base's and the source's sizes, so an entity that is large only in the target is still read unpaid. Twelve such merges at once did no harm.
 
 **Cost.** Syncs of large content go one chunk at a time on a small heap. While a large mark is held, the largest requests wait or are refused.
 
