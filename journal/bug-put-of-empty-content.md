@@ -6,8 +6,8 @@
 
 **Cause.** On the wire, empty means not given.
 
-**Fix.** The client follows such a put with `set_content`, as the command does.
+**Fix.** The client marks such a put with `Edit.sets_content`. At first it added a `set_content`, which counted towards the limit on edits.
 
-**Cost.** It counts as two edits.
+**Cost.** None.
 
 **Tests.** `test_a_put_of_empty_content_replaces_the_old`.

@@ -263,9 +263,7 @@ class Transaction:
         `kept=True` also keeps it. A put never releases.
         """
         entity = _entity(id, type, props, content, kept)
-        self._edit(Edit(put=entity))
-        if content is not None and not entity.content:  # To the node, that means "not given".
-            self.set_content(id, content)
+        self._edit(Edit(put=entity, sets_content=content is not None and not entity.content))
 
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""

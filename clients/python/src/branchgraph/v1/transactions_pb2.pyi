@@ -72,7 +72,7 @@ class Condition(_message.Message):
     def __init__(self, id: _Optional[str] = ..., prop: _Optional[str] = ..., at_least: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., at_most: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., equal_to: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ...) -> None: ...
 
 class Edit(_message.Message):
-    __slots__ = ["add", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "unlink"]
+    __slots__ = ["add", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "sets_content", "unlink"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -82,6 +82,7 @@ class Edit(_message.Message):
     PUT_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     REQUIRE_FIELD_NUMBER: _ClassVar[int]
+    SETS_CONTENT_FIELD_NUMBER: _ClassVar[int]
     SET_CONTENT_FIELD_NUMBER: _ClassVar[int]
     SET_FIELD_NUMBER: _ClassVar[int]
     SET_FRAME_FIELD_NUMBER: _ClassVar[int]
@@ -98,8 +99,9 @@ class Edit(_message.Message):
     set: SetProps
     set_content: SetContent
     set_frame: _frames_pb2.Frame
+    sets_content: bool
     unlink: _graph_pb2.Link
-    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., detach: bool = ...) -> None: ...
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., detach: bool = ..., sets_content: bool = ...) -> None: ...
 
 class Entities(_message.Message):
     __slots__ = ["cursor", "found", "props_cursor"]

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -75,13 +76,15 @@ final class LayerScan {
   }
 
   /** Whether the layer has a version of these reads above their stamp and up to another. */
-  static boolean changed(Replica replica, int layer, Reads reads, long until) {
+  static boolean changed(
+      Replica replica, int layer, Reads reads, long until, Predicate<PageCursor> matters) {
     ScanSpec spec = ScanSpec.newBuilder().setLayer(layer).setSince(reads.getSince()).build();
     for (Span whole : Span.of(reads.getSpansList())) {
       for (Span span = whole; span != null; ) {
         long[] positions = replica.types.positionsFor(layer, List.of(whole));
         Page page = new LayerScan(replica, spec, until, positions).page(span);
-        if ((reads.getCollector() ? page : Pages.inheritable(page)).getCount() > 0) {
+        if (Pages.retain(reads.getCollector() ? page : Pages.inheritable(page), matters).getCount()
+            > 0) {
           return true;
         }
         span = Spans.after(span, page);

@@ -92,7 +92,7 @@ final class Leader {
         || footprint.size() > POSITIONS_AT_ONCE) {
       return false;
     }
-    Validation validation = new Validation(replica, request, false);
+    Validation validation = new Validation(replica, request, footprint, false);
     try {
       if (obstacle(request, footprint, validation) != null
           || !lockManager.isFirst(request, footprint)
@@ -112,7 +112,7 @@ final class Leader {
   /** Waits for the commit's rows and its locks. */
   private Promise<Stamped> commitInTurn(CommitRequest request, Footprint footprint) {
     replica.rows.prefetch(request);
-    Validation validation = new Validation(replica, request, true);
+    Validation validation = new Validation(replica, request, footprint, true);
     boolean closes = request.getStage() != 0;
     if (closes) {
       closing.add(request.getLayer());

@@ -232,7 +232,8 @@ public final class ReplicaReads {
     replica.requireHolds(Footprint.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
     // A prepare that was waited for may have been decided at a higher stamp.
-    if (LayerScan.changed(replica, layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp)) {
+    if (LayerScan.changed(
+        replica, layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp, any -> true)) {
       throw CONFLICT.because("another commit changed what this transaction read; run it again");
     }
   }

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import com.google.protobuf.ByteString;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
@@ -13,6 +14,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +25,17 @@ import org.jspecify.annotations.Nullable;
 final class Validation {
   private final Replica replica;
   private final CommitRequest request;
+  private final Footprint footprint;
   private final int layer;
   private final boolean mayScan;
 
   /**
    * @param mayScan if not, it throws {@link CacheMiss} where the rows in memory cannot tell
    */
-  Validation(Replica replica, CommitRequest request, boolean mayScan) {
+  Validation(Replica replica, CommitRequest request, Footprint footprint, boolean mayScan) {
     this.replica = replica;
     this.request = request;
+    this.footprint = footprint;
     this.mayScan = mayScan;
     layer = request.getLayer();
   }
@@ -40,16 +44,36 @@ final class Validation {
     for (int i = 0; i < request.getReadsCount(); i++) {
       Reads reads = request.getReads(i);
       replica.requireRetained(reads.getSince());
-      if (mayScan ? LayerScan.changed(replica, layer, reads, Long.MAX_VALUE) : changed(reads)) {
+      if (mayScan
+          ? LayerScan.changed(
+              replica, layer, reads, Long.MAX_VALUE, record -> matters(record, reads))
+          : changed(reads)) {
         throw CONFLICT.because("another commit changed what this transaction read; run it again");
       }
     }
   }
 
+  /** A delete depends on which props and content there are, and not on their values. */
+  private boolean matters(PageCursor newer, Reads reads) {
+    return !reads.getOfEdits()
+        || (newer.part() != Part.PROP && newer.part() != Part.CONTENT)
+        || !removes(newer.key())
+        || !removes(Keys.header(Keys.entity(newer.key())));
+  }
+
+  private boolean removes(ByteString key) {
+    Version write = footprint.writeOf(key);
+    return write != null && !write.hasValue();
+  }
+
   private boolean changed(Reads reads) {
     for (Span span : Span.of(reads.getSpansList())) {
       Page newer = fromRows(span, reads.getSince());
-      if ((reads.getCollector() ? newer : Pages.inheritable(newer)).getCount() > 0) {
+      if (Pages.retain(
+                  reads.getCollector() ? newer : Pages.inheritable(newer),
+                  record -> matters(record, reads))
+              .getCount()
+          > 0) {
         return true;
       } else if (!newer.isLast()) {
         throw new CacheMiss();

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientTransaction {
 
   private static final int LATE_COMMITS_MAX = 2;
+  private static final long RESEND_MILLIS_MAX = 30_000;
 
   final long beganNanos;
 
@@ -44,6 +45,10 @@ final class ClientTransaction {
   private int edits;
   private int lateCommits;
   private @Nullable Deadline resendBy;
+
+  /** Present while its commit has been answered as unfinished, and not sent again. */
+  private @Nullable Deadline abandonedAt;
+
   private long bytes;
   private boolean endsAfterProps;
   private boolean busy;
@@ -65,6 +70,13 @@ final class ClientTransaction {
     this.beganNanos = beganNanos;
     admission.beginTransaction();
     account = heap.open();
+  }
+
+  /**
+   * A client that has given up on its commit takes the transaction to be over, and never ends it.
+   */
+  boolean isAbandoned() {
+    return abandonedAt != null && abandonedAt.passed();
   }
 
   boolean wasLate() {
@@ -103,6 +115,7 @@ final class ClientTransaction {
       // A commit that is sent again has only what was left of its time.
       Deadline due = resendBy == null ? deadline : deadline.within(resendBy.millisLeft());
       resendBy = late ? due : null;
+      abandonedAt = null;
       open.setDeadline(due.chargedTo(requests));
       buffer(open, request, weight);
       if (!request.getSnapshotUnseen()) {
@@ -234,6 +247,7 @@ final class ClientTransaction {
     long stamp =
         late && edits > 0 ? Transaction.UNFINISHED : open.commit(Attempt.withoutUnknownFields(id));
     if (stamp == Transaction.UNFINISHED) {
+      abandonedAt = open.deadline().lane().deadline(RESEND_MILLIS_MAX);
       reply.more().setCommitted(Committed.newBuilder().setUnfinished(true));
     } else {
       reply.setCommitted(stamp);

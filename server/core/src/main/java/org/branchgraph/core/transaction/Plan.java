@@ -344,7 +344,7 @@ final class Plan {
       case UNLINK -> link(edit.getUnlink(), null);
       case DELETE -> delete(edit.getDelete(), edit.getDetach(), ahead);
       case ADD -> add(edit.getAdd(), ahead);
-      case PUT -> put(edit.getPut(), ahead);
+      case PUT -> put(edit.getPut(), edit.getSetsContent(), ahead);
       case KEEP -> keep(edit.getKeep(), true);
       case RELEASE -> keep(edit.getRelease(), false);
       case REQUIRE -> {
@@ -498,7 +498,7 @@ final class Plan {
   }
 
   /** Writes only what differs, so that loading a table again costs one record for each row. */
-  private void put(Entity wanted, List<Step> ahead) {
+  private void put(Entity wanted, boolean setsContent, List<Step> ahead) {
     String id = wanted.getId();
     EntityDraft entity = look(id, ahead);
     List<Version> rebirth = entity.exists() || deleted.contains(id) ? List.of() : rebirths.take(id);
@@ -526,7 +526,7 @@ final class Plan {
     if (wanted.getKept() && (writesAll || !entity.isKept())) {
       changes.add(Records.kept(id, true));
     }
-    if (!wanted.getContent().isEmpty()) {
+    if (setsContent || !wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
       if (writesAll || !content.getValue().equals(entity.contentRef())) {
         changes.add(content);

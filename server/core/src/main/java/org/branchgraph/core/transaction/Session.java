@@ -205,6 +205,7 @@ public final class Session {
     long now = lane.nanos();
     for (long id : open.keySet().toLongArray()) {
       if (now - heardNanos > SILENCE_NANOS_MAX
+          || open.get(id).isAbandoned()
           || now - open.get(id).beganNanos
               > TimeUnit.MILLISECONDS.toNanos(TRANSACTION_MILLIS_MAX)) {
         open.remove(id).end();

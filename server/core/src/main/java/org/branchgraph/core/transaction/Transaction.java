@@ -292,6 +292,9 @@ public final class Transaction extends Bag.Member {
           nearLimit = true;
           continue;
         }
+        if (retries > 0 && !nearLimit && !planned && failure.isTransient() && deadline().passed()) {
+          throw contended();
+        }
         boolean basisOutdated =
             failure.kind() == CONFLICT || failure.kind() == Failure.Kind.EXPIRED;
         if (failure.isTransient()
@@ -307,10 +310,14 @@ public final class Transaction extends Bag.Member {
         if (!basisOutdated) {
           throw failure;
         } else if (deadline().passed()) {
-          throw UNAVAILABLE.because("other commits kept changing these entities; try again");
+          throw contended();
         }
       }
     }
+  }
+
+  private static Failure contended() {
+    return UNAVAILABLE.because("other commits kept changing these entities; try again");
   }
 
   /** Null while a large delete is being staged. */
@@ -431,7 +438,7 @@ public final class Transaction extends Bag.Member {
 
     void addTo(CommitRequest.Builder request) {
       if (reader != null && reader.stamp() != 0) {
-        request.addReads(reader.reads());
+        request.addReads(reader.reads().toBuilder().setOfEdits(true));
       }
     }
   }

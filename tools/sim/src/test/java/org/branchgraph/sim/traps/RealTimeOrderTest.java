@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ShardCalls;
@@ -155,6 +156,12 @@ class RealTimeOrderTest {
           stage.world.sleep(3000);
 
           assertThat(stage.level(stage.left)).isEqualTo(2);
+          stage.world.sleep(60_000);
+          // With the short timeout its client has closed the connection.
+          if (timeout > 5000) {
+            assertThat(ClientError.codeOf(() -> late.get(stage.right)))
+                .isEqualTo(ErrorCode.EXPIRED);
+          }
         });
   }
 }

@@ -9,6 +9,7 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
@@ -17,9 +18,13 @@ import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is refused only for a reason that is true, and conflicts only with what it has read. */
 class RefusalsTest {
+  private static final List<String> GAUGES =
+      IntStream.range(0, 200).mapToObj(i -> "g" + i).toList();
+
   @Test
   void aDeposedLeaderDoesNotRefuseFromItsOldState() {
     Stage.play(
@@ -99,24 +104,64 @@ class RefusalsTest {
   void manyPutsCommitBesideAWriterOfOneOfTheirEntities() {
     Stage.play(
         stage -> {
-          List<String> ids = IntStream.range(0, 200).mapToObj(i -> "g" + i).toList();
-          stage.main.write(tx -> ids.forEach(id -> tx.create(id, "Gauge", Map.of("name", "new"))));
-          stage.delay(2, ShardCalls.COMMIT, stage.cluster.shardOf(stage.main, "g0").getId(), 100);
-          SimTransaction puts = stage.via(2).weak();
-          ids.forEach(
-              id -> puts.put(id, "Gauge", Map.of("name", "new", "unit", "m"), ByteString.EMPTY));
-          long adds = stage.world.seed() % 2;
-          if (adds == 1) {
-            puts.add("g0", Map.of("readings", 1));
-          }
-          Promise<Long> committed = stage.attempt(puts::commit);
-          for (; !committed.isDone(); adds++) {
-            stage.via(0).write(tx -> tx.add("g0", Map.of("readings", 1)));
-            stage.world.sleep(20);
-          }
+          long own = stage.world.seed() % 2;
+          long others =
+              commitBesideAnAdder(
+                  stage,
+                  "",
+                  tx -> {
+                    putAll(tx);
+                    if (own == 1) {
+                      tx.add("g0", Map.of("readings", 1));
+                    }
+                  });
 
-          assertThat(committed.await()).isPositive();
-          assertThat(stage.main.strong().number("g0", "readings")).isEqualTo(adds);
+          assertThat(stage.main.strong().number("g0", "readings")).isEqualTo(own + others);
         });
+  }
+
+  @Test
+  @ExpectedToFail("large props are measured against the limits, which depends on all of them")
+  void manyPutsCommitBesideAWriterOfAnEntityWithLargeProps() {
+    Stage.playOnce(stage -> commitBesideAnAdder(stage, "x".repeat(1 << 20), RefusalsTest::putAll));
+  }
+
+  @Test
+  void manyDeletesCommitBesideAWriterOfOneOfTheirEntitiesAndLeaveNothing() {
+    Stage.play(
+        stage -> {
+          commitBesideAnAdder(stage, "", tx -> GAUGES.forEach(tx::delete));
+          stage.main.write(tx -> tx.create("g0", "Gauge", Map.of()));
+
+          assertThat(stage.main.strong().get("g0").getPropsList()).isEmpty();
+        });
+  }
+
+  private static void putAll(SimTransaction tx) {
+    GAUGES.forEach(id -> tx.put(id, "Gauge", Map.of("name", "new", "unit", "m"), ByteString.EMPTY));
+  }
+
+  /** Each try of the commit meets some adds to the first gauge. Returns how many were made. */
+  private static long commitBesideAnAdder(
+      Stage stage, String series, Consumer<SimTransaction> edits) {
+    stage.main.write(
+        tx -> {
+          GAUGES.forEach(id -> tx.create(id, "Gauge", Map.of("name", "new")));
+          tx.set("g0", Map.of("series", series));
+        });
+    stage.delay(2, ShardCalls.COMMIT, stage.cluster.shardOf(stage.main, "g0").getId(), 100);
+    SimTransaction many = stage.via(2).weak();
+    edits.accept(many);
+    Promise<Long> committed = stage.attempt(many::commit);
+    long adds = 0;
+    while (!committed.isDone()) {
+      adds +=
+          codeOf(() -> stage.via(0).write(tx -> tx.add("g0", Map.of("readings", 1)))) == null
+              ? 1
+              : 0;
+      stage.world.sleep(20);
+    }
+    assertThat(committed.await()).isPositive();
+    return adds;
   }
 }
