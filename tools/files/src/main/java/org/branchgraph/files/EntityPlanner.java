@@ -14,6 +14,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -295,6 +296,12 @@ final class EntityPlanner {
             links.add(link);
           }
         });
+    // An earlier release numbered parallel reaches' links, and copied each one's id onto its own.
+    links.sort(
+        Comparator.comparing(
+            link ->
+                link.props().values().stream()
+                    .noneMatch(value -> canonical(value).equals(canonical(old.id())))));
     boolean keyed = sheet.linkColumns.containsKey(Role.KEY);
     Set<String> keys = ids(old.props().get(sheet.propNaming(Role.KEY)));
     Stream.concat(

@@ -117,7 +117,20 @@ final class RiverEnd {
         possible.stream().filter(link -> staging.linkTypes.contains(link.type())).toList();
     List<Link> own = known.isEmpty() ? possible : known;
     Existing existing = staging.options.existing;
-    if (types(own).size() <= 1 || (existing.replaces() && !known.isEmpty())) {
+    boolean retypes =
+        sheet.namesLinkTypes()
+            && own.stream()
+                .anyMatch(link -> rows.stream().anyMatch(now -> farEnd(now).equals(farEnd(link))));
+    if (existing == Existing.ADD && sheet.namesLinkTypes() && (retypes || known.isEmpty())) {
+      return List.of();
+    } else if (existing == Existing.ASK && retypes && types(own).size() == 1) {
+      plan.refusals.offer(
+          row,
+          ("a link of the type %s joins %s and %s already; pass --update if this row corrects its"
+                  + " type, or --add to keep both")
+              .formatted(
+                  quote(own.getFirst().type()), quote(reach.id()), quote(farEnd(own.getFirst()))));
+    } else if (types(own).size() <= 1 || (existing.replaces() && !known.isEmpty())) {
       return own;
     } else if (existing != Existing.ADD) {
       plan.refusals.offer(

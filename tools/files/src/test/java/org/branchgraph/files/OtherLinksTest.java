@@ -58,6 +58,8 @@ class OtherLinksTest {
       throws IOException {
     options.linkTypeColumn = "kind";
     river("id,to,kind\na,b,flows\n");
+    assertThatThrownBy(() -> river("id,to,kind\na,b,canal\n")).hasMessageContaining("--update");
+    options.existing = Existing.UPDATE;
     assertThat(river("id,to,kind\na,b,canal\n")).isOne();
     assertThat(links()).containsExactly("a canal b 0");
 
@@ -172,6 +174,41 @@ class OtherLinksTest {
       graph.load(options, Long.MAX_VALUE);
       assertThat(links()).isEqualTo(before);
     }
+  }
+
+  @Test
+  void aSecondTypedRiverIsAddedBesideTheFirst() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind\na,b,gauge\n");
+    options.existing = Existing.ADD;
+    river("id,to,kind\na,b,flows\n");
+
+    assertThat(links()).containsExactly("a flows b 0", "a gauge b 0");
+  }
+
+  @Test
+  void aTypedCorrectionThatIsRunAgainAfterEachCommitLeavesOtherLinks() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind\na,b,flows\n");
+    link("a", "gauge", "b", "0");
+    options.entities = options.links = files("id,to,kind\na,c,flows\n");
+    while (graph.load(options, 1) > 0) {
+      assertThat(links()).contains("a gauge b 0");
+    }
+
+    assertThat(links()).containsExactly("a flows c 0", "a gauge b 0");
+  }
+
+  @Test
+  void ofAnEarlierReleasesParallelReachesTheRightOneMoves() throws IOException {
+    for (String reach : List.of("r", "s")) {
+      graph.put(reach, "", Map.of("source", "a", "target", "b"));
+      graph.link(new Link("a", "link", "b", reach.equals("r") ? "0" : "0-1", Map.of("id", reach)));
+    }
+    options.entities = options.links = files("id,source,target\nr,a,b\ns,a,c\n");
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).containsExactly("a link b r", "a link c s");
   }
 
   @Test
