@@ -59,3 +59,9 @@ The test leaves such a merge out, and demands one of two causes:
 - Garbage that no other branch saw links to an entity that the other side deleted. Once pruned, it makes no conflict. Keeping it would keep nearly all garbage.
 
 One more seed differed because the twin had to `detach` links from garbage to delete an entity. That is another history, so such deletes are no longer drawn.
+
+## Varied histories
+
+Two more tests also use ids again, retype, tag and fork tags. 1,400 fresh histories (seeds 1000 to 1699, on one cluster and with a partner) merged to the same graphs. In 8 of them the twin had
+further conflicts between bases that differ, all on garbage; such merges are left out. Two branches never create one id there. When they did, 14 of 160 histories differed, and in those that were
+looked at the twin had a conflict with private garbage that had been pruned.

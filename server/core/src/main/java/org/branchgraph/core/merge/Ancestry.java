@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -102,7 +103,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
   /** The view's ancestors, and what was merged into them above the stamps that are held. */
   Map<GlobalBranch, Long> beyond(View view, Map<GlobalBranch, Long> held) {
     List<Version> records = new ArrayList<>();
-    for (Stretch stretch : stretches(view, held)) {
+    for (Stretch stretch : Iterables.concat(stretches(view, held), borrowed(view))) {
       Side newer =
           (spans, limit, content) -> {
             ScanSpec spec = stretch.layer().spec(limit, content).setSince(stretch.since()).build();
@@ -121,6 +122,25 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
         ? ancestors
         : Maps.filterKeys(
             held(view, merged), each -> merged.contains(each) || ancestors.containsKey(each));
+  }
+
+  /**
+   * What a copy stands on beyond the point that its original was forked at. Where the original
+   * merged the same snapshots as its parent, the copy's markers lie there.
+   */
+  private List<Stretch> borrowed(View view) {
+    CatalogView catalog = gateway.catalog().view();
+    Descents descents = new Descents(catalog);
+    List<Stretch> stretches = new ArrayList<>();
+    long since = Long.MAX_VALUE;
+    for (Layer layer : view.layers()) {
+      Branch branch = Snapshots.branch(catalog, layer.id());
+      if (since < layer.stamp()) {
+        stretches.add(new Stretch(branch, layer, since));
+      }
+      since = Math.min(since, descents.of(branch).getOwn(0).getAfter());
+    }
+    return stretches;
   }
 
   /** The parts of the view's layers that lie above the stamps that are held. */

@@ -123,4 +123,36 @@ class MergeBaseKeepingTest {
           lab.merge("home/a", "study");
         });
   }
+
+  @Test
+  void copyThatStandsOnALaterParentHoldsWhatBothHaveMerged() {
+    History.play(
+        2,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "plan");
+          home.set("plan", "r1", 2);
+          home.sync("main", lab, "home");
+          home.sync("plan", lab, "home");
+          lab.fork("home/plan", "study");
+          lab.fork("home/main", "fix");
+          lab.set("fix", "r0", 5);
+          lab.sync("fix", home, "lab");
+          home.merge("lab/fix", "main");
+          home.merge("lab/fix", "plan");
+          home.backUp();
+          History again = home.restored("again");
+          again.sync("main", lab, "home");
+          lab.merge("home/main", "study");
+          lab.set("study", "r0", 0);
+          // The new mirror of main forgets the fork point, which nothing there stands on.
+          for (int i = 0; i < 2; i++) {
+            lab.age();
+            again.set("main", "gauge", 1 - i);
+            again.sync("main", lab, "home");
+          }
+          again.sync("plan", lab, "home");
+          lab.merge("home/plan", "study");
+        });
+  }
 }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Manifest;
@@ -214,6 +216,21 @@ final class Twins {
     }
     Set<MergeConflict> twins = tryOut(plain, twinSource, target, prefer);
     merges++;
+    // The same conflict may name the collector as a possible cause of the deletion.
+    conflicts =
+        conflicts.stream()
+            .map(
+                ours ->
+                    twins.stream()
+                        .filter(
+                            twin ->
+                                varied
+                                    && ours.getSource().equals("deleted or collected")
+                                    && twin.getSource().equals("deleted")
+                                    && twin.getId().equals(ours.getId()))
+                        .findFirst()
+                        .orElse(ours))
+            .collect(Collectors.toSet());
     if (conflicts.equals(twins)) {
       compared++;
       new Merges(place.site).merge(source, target, prefer);
@@ -222,7 +239,10 @@ final class Twins {
     } else {
       assertThat(twins).containsAll(conflicts);
       for (MergeConflict extra : Sets.difference(twins, conflicts)) {
-        if (varied && extra.getBase().equals("(bases differ)")) {
+        boolean isGarbage =
+            Stream.of(twinSource, target)
+                .anyMatch(side -> !plain.graph(side).live().contains(extra.getId()));
+        if (varied && isGarbage && extra.getBase().equals("(bases differ)")) {
           continue;
         }
         boolean inSource = extra.getSource().equals("linked");
