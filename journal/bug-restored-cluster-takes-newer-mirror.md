@@ -9,7 +9,9 @@ then on. If the mirror's stamp was ahead of the new cluster's clock, files were 
 
 **Fix.** A restore records up to which stamp it has each predecessor's commits, and every run carries that. The partner refuses a run for a
 mirror that is past it, unless the source was given `--take-over`. Otherwise a successor's run replaces the mirror whatever the stamps are,
-so the clock no longer leaps for it.
+and the clock leaps only for a direct `--take-over`. A first version never leapt, and a
+tester found that a mirror of the mirror then stayed behind (`TwoHistoriesTest.mirrorOfAMirrorFollowsATakeOver`). After a take-over by files
+that can still happen.
 
 **Cost.** A new option, which a real recovery needs once. A drill still takes over a mirror that is not ahead, as release 0.2.0 documented.
 

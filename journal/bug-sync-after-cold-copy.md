@@ -19,3 +19,7 @@ waiting for ever.
 past start from.
 
 **Test.** `TwoHistoriesTest`, `SetOrderTest.branchThatAnEarlierExportLackedIsSentWhole`.
+
+**Still open.** A tester found that a lost stamp which is older than the record, after 128 more plans or in a copy that release 0.2.0 made,
+is not refused. The mirror gets the whole state and is right, but loses its newer commits unasked.
+`TwoHistoriesTest.mirrorThatIsAheadIsStillRefusedAfterManyOtherPlans` is expected to fail.

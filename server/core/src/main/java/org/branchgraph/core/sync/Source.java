@@ -163,11 +163,15 @@ final class Source {
     plan.addAllWaves(planner.waves()).setManifest(manifest);
   }
 
-  /** A mirror of this cluster never goes back, and the history that was lost may have run ahead. */
+  /**
+   * A mirror never goes back, nor do those made from it, and the lost history may have run ahead.
+   */
   private void overtakeLostStamps(Holdings holdings, Deadline deadline) {
-    long cluster = Runs.cluster(gateway.catalog().view());
+    CatalogView catalog = gateway.catalog().view();
+    List<Long> clusters = new ArrayList<>(Predecessors.of(catalog));
+    clusters.add(Runs.cluster(catalog));
     holdings.getBranchesList().stream()
-        .filter(held -> held.getBranch().getCluster() == cluster)
+        .filter(held -> clusters.contains(held.getBranch().getCluster()))
         .flatMap(held -> held.getPublishedList().stream())
         .max(Long::compare)
         .ifPresent(stamp -> ForeignStamps.overtake(gateway, stamp, deadline));

@@ -16,6 +16,7 @@ import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that was put back in time, and a mirror that has what the source lost. */
 class TwoHistoriesTest {
@@ -147,6 +148,46 @@ class TwoHistoriesTest {
           assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
           send(home, pair, false, true);
           pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void mirrorOfAMirrorFollowsATakeOver() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site third = new Site(pair.world, SimSpec.of(1).named("third"));
+          Pump relay = new Pump(pair.target.client.remote(), pair.target.workers);
+          Site heir = pair.source.restoredAs("heir");
+          pair.source.restartWithClockError(HOUR_MILLIS);
+          pair.source.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          relay.sync(third.client.remote(), "relay", List.of("origin/main"), 0, moved -> {});
+          heir.populate("main", "new", 1);
+
+          send(heir, pair, false, true);
+          relay.sync(third.client.remote(), "relay", List.of("origin/main"), 0, moved -> {});
+          assertThat(third.graph("relay/origin/main")).isEqualTo(heir.graph("main"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A stamp that is older than the record of plans is not known to be lost")
+  void mirrorThatIsAheadIsStillRefusedAfterManyOtherPlans() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Runnable putBack = coldCopy(pair.source);
+          pair.source.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          putBack.run();
+          for (int i = 0; i < 130; i++) {
+            pair.export(0, 0, "main");
+          }
+
+          assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
         });
   }
 
