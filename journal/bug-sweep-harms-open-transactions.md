@@ -7,9 +7,10 @@ left out. A pardon that failed dropped the hold. A silent node was passed over o
 
 **Fix.** The collector waits. A pass defers for every open transaction that can write, until the flags are a retention or ten minutes old. A transaction that lacks a pardon, or reads a stale
 snapshot, holds the fence itself, and sends its pardons again before it commits. A silent node is waited for as long as a transaction can last, unless it is retired. The lease
-and the hiding of records are gone. A transaction that does meet an entity swept since its snapshot fails with `Conflict`.
+and the hiding of records are gone. A transaction that does meet an entity swept since its snapshot fails: with `Conflict`, or `Expired` if it is weak.
 
-**Cost.** Garbage stays longer. With a dead node that nobody retires, garbage and old versions stay for 24 hours whatever the retention. A weak read can raise `Conflict`.
+**Cost.** Garbage stays longer. With a dead node that nobody retires, garbage and old versions stay for 24 hours whatever the retention. A weak read can raise `Expired`.
+Two promises clashed: that nothing held is removed, which is the brief's, and that a silent node defers garbage for at most 150 s, which was our own. The first wins.
 
 **Not chosen.** Showing the swept entity keeps the snapshot whole, but the transaction then holds something that is gone. Bringing it back from its remains would let a read change the graph.
 

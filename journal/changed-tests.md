@@ -236,8 +236,8 @@ Four tests of `RevivalTest` demanded what is now the [bug](bug-sweep-harms-open-
 
 | Test | Change |
 | --- | --- |
-| `readAfterTheSweepFindsAllOfItGoneAndMayUseTheIdsAgain` | Demanded a torn snapshot. It now demands `Conflict`, and makes its other demands of the next transaction. |
-| `linkOrReadThatRacesTheDeletingCommitWinsOrLosesWholly` | A read that loses may end in `Conflict`. What must be left is the same. |
+| `readAfterTheSweepFindsAllOfItGoneAndMayUseTheIdsAgain` | Demanded a torn snapshot. It now demands `Expired`, and makes its other demands of the next transaction. |
+| `linkOrReadThatRacesTheDeletingCommitWinsOrLosesWholly` | A read that loses may end in `Expired`, which the campaign's `User` also excuses, by its message. What must be left is the same. |
 | `transactionsThatOverlapWithoutEndDoNotStarveIt` | Waits ten minutes before the garbage must go. |
 | `silentNodeIsPassedOverOnlyWhenItsTransactionsCannotWrite` | Demanded that a held entity go after 160 s. Two tests of `HoldsTest` replace it. |
 

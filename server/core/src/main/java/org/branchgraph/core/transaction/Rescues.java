@@ -62,7 +62,9 @@ final class Rescues {
       return;
     }
     try {
-      hold(flagged, transaction.deadline().halfWithin(PATIENCE_MILLIS), CONFLICT);
+      // A weak transaction never conflicts: the collector has stopped waiting for it.
+      Failure.Kind tooLate = transaction.isStrong() ? CONFLICT : Failure.Kind.EXPIRED;
+      hold(flagged, transaction.deadline().halfWithin(PATIENCE_MILLIS), tooLate);
     } catch (Failure failure) {
       // Reads stay available without a majority. The fence then does what the pardon would.
       if (!failure.isTransient() && failure.kind() != OUTCOME_UNKNOWN) {

@@ -215,6 +215,10 @@ public final class Transaction extends Bag.Member {
     }
   }
 
+  boolean isStrong() {
+    return begin.getStrong();
+  }
+
   Rescues rescues() {
     if (rescues == null) {
       rescues = new Rescues(transactions, this);

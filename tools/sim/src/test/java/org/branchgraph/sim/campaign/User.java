@@ -76,7 +76,10 @@ record User(
       boolean excused =
           switch (error.code()) {
             case CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
-            case NOT_FOUND, EXPIRED -> mayBeDeleted.test(branch);
+            case NOT_FOUND -> mayBeDeleted.test(branch);
+            case EXPIRED ->
+                mayBeDeleted.test(branch)
+                    || String.valueOf(error.getMessage()).contains("has been collected since");
             default -> false;
           };
       if (!excused) {

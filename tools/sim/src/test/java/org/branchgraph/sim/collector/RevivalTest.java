@@ -106,7 +106,7 @@ class RevivalTest {
     if (scene.world.chance(0.5)) {
       AtomicBoolean found = new AtomicBoolean();
       assertThat(ClientError.codeOf(() -> found.set(tx.get("b") != null)))
-          .isIn(null, ErrorCode.CONFLICT);
+          .isIn(null, ErrorCode.EXPIRED);
       return found.get();
     }
     tx.link("root", "to", "b");
@@ -205,7 +205,7 @@ class RevivalTest {
         scene -> {
           SimTransaction tx = scene.main.weak();
           sweepChain(scene, () -> present(tx, "root"));
-          assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.CONFLICT);
+          assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.EXPIRED);
           SimTransaction again = scene.main.strong();
           assertThat(again.get("a")).isNull();
           assertThat(again.linksTo("hub")).extracting(Link::getSource).containsExactly("root");
