@@ -145,3 +145,152 @@ and its [glossary](../docs/architecture.md#glossary) explains the words. "The cu
 | [scale](scale.md) | What broke in those runs, and how it was mended |
 | [speed](speed.md) | The first profiles of the night. *Replaced* |
 | [baseline](baseline.md) | The first commit that ran the whole night |
+
+## Bugs
+
+Each says who found it, how it showed, its cause, its fix with the cost, and its test. The [README](../README.md#known-issues) lists those that are open.
+
+| Entry | Bug |
+| --- | --- |
+| [absent-founders](bug-absent-founders.md) | Nodes that had stopped became founders |
+| [add-conflicts-after-a-read](bug-add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
+| [age-across-eras](bug-age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
+| [age-before-large-merge](bug-age-before-large-merge.md) | A read from before a large merge claimed to be the present |
+| [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner are refused for want of a third branch's snapshot |
+| [busy-interpreter](bug-busy-interpreter.md) | A transaction expired while Python ran compiled code |
+| [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
+| [call-sticks-to-frozen-node](bug-call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
+| [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [control-characters-printed-raw](bug-control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
+| [copies-without-room](bug-copies-without-room.md) | Copies without room filled the disk, or repeated for ever |
+| [copy-hides-markers-in-its-parent](bug-copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [ctrl-c-drops-edits](bug-ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
+| [ctrl-c-hangs-exit](bug-ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
+| [damage-at-opening](bug-damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
+| [dead-node-delays-garbage](bug-dead-node-delays-garbage.md) | A dead node delays all later garbage by 150 s |
+| [deep-fork-chain](bug-deep-fork-chain.md) | A long chain of forks halted nodes |
+| [deep-request-halts-followers](bug-deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
+| [deleted-wide-fork-read](bug-deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
+| [deposed-leader-refuses](bug-deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
+| [digest-uses-first-tag](bug-digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
+| [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
+| [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
+| [folder-parts-skipped](bug-folder-parts-skipped.md) | Parts of a folder were skipped silently |
+| [foreign-folder](bug-foreign-folder.md) | One folder of another cluster made the healthy nodes set their data aside |
+| [fork-without-root](bug-fork-without-root.md) | A fork from before the founding had no root |
+| [forked-child-hangs-on-transaction](bug-forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
+| [former-holder-of-a-name](bug-former-holder-of-a-name.md) | A cut-off node gave a name's former holder to any client |
+| [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
+| [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passes for a partition |
+| [gzip-rest-dropped](bug-gzip-rest-dropped.md) | Rows after a gzip member were dropped |
+| [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
+| [handle-dead-after-undelete](bug-handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |
+| [history-of-large-prop](bug-history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
+| [history-of-older-node-dated-1970](bug-history-of-older-node-dated-1970.md) | The Python client dated an earlier release's revisions 1970 |
+| [huge-content-prints-trace](bug-huge-content-prints-trace.md) | `put --content` of a 3 GiB file printed a stack trace |
+| [idle-client-learns-no-nodes](bug-idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
+| [idle-connections-shut-out-health](bug-idle-connections-shut-out-health.md) | Idle connections shut everybody out of `/health` |
+| [import-needs-its-note](bug-import-needs-its-note.md) | An interrupted import that adds links is refused without its note (open) |
+| [import-removes-before-it-replaces](bug-import-removes-before-it-replaces.md) | An import removed old links, and was then refused or interrupted |
+| [iterators-lose-their-database](bug-iterators-lose-their-database.md) | `history` and `diff` lost their database |
+| [java-listing-misses-edits-after-frame](bug-java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
+| [java-run-misses-wrapped-conflict](bug-java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
+| [jobs-outside-the-budget](bug-jobs-outside-the-budget.md) | Sync, merges and collection took memory outside the budget |
+| [joined-csv](bug-joined-csv.md) | CSV files that were joined end to end gave ghost ids, or lost a table |
+| [joining-threads-hangs](bug-joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
+| [json-integers-become-text](bug-json-integers-become-text.md) | Integers in JSON and Parquet became text |
+| [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
+| [large-commit-holds-a-lane](bug-large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
+| [large-deletes-refuse-each-other](bug-large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
+| [large-merge-holds-its-target](bug-large-merge-holds-its-target.md) | A large merge makes its target unavailable |
+| [large-values-outside-the-budget](bug-large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
+| [large-versions-unrestorable](bug-large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
+| [late-commit](bug-late-commit.md) | A commit that had lain in a frozen node was begun afresh |
+| [late-copies](bug-late-copies.md) | A late copy of a request undid a later call |
+| [late-plan](bug-late-plan.md) | A late copy of a sync's plan brought back a forgotten partner |
+| [later-write-loses](bug-later-write-loses.md) | A write lost to one that was acknowledged before it began |
+| [locale-digits](bug-locale-digits.md) | A locale with other digits lost the log at every restart |
+| [lost-majority-returns](bug-lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
+| [lost-output-exits-with-0](bug-lost-output-exits-with-0.md) | A result that could not be written was lost with exit code 0 |
+| [manifest-readable-by-all](bug-manifest-readable-by-all.md) | A backup's manifest was readable by everyone |
+| [many-conditions-freeze-a-lane](bug-many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
+| [many-globs](bug-many-globs.md) | One call with many globs froze every node |
+| [mark-misses-shared-entities](bug-mark-misses-shared-entities.md) | The mark missed what some forks share |
+| [merge-loads-all-neighbours](bug-merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
+| [merge-starves-on-busy-target](bug-merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
+| [merge-waits-for-dead-opposite](bug-merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
+| [merge-without-room](bug-merge-without-room.md) | A large merge without room held its target for good |
+| [missing-key-merges-links](bug-missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
+| [missing-locale-garbles-arguments](bug-missing-locale-garbles-arguments.md) | With a locale that the machine lacks, arguments were garbled |
+| [moved-during-refill](bug-moved-during-refill.md) | A cluster that was moved during a refill never started |
+| [naive-pandas-timestamp](bug-naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
+| [old-command-restores-new-backup](bug-old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
+| [old-imports-from-mirrors](bug-old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
+| [old-imports-without-trace](bug-old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
+| [old-lists-and-tags](bug-old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
+| [one-broken-link](bug-one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
+| [owner-lifts-protection](bug-owner-lifts-protection.md) | An owner could lift a protection that shut it out |
+| [parquet-empty-row-group](bug-parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
+| [partner-with-at-sign](bug-partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
+| [prop-named-bytes](bug-prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
+| [protected-mirror-replaced](bug-protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
+| [protection-ignored](bug-protection-ignored.md) | Commits landed on a branch after it was protected |
+| [pruning-on-full-disk](bug-pruning-on-full-disk.md) | Deleted entities never left a full disk |
+| [purged-fork-reads-as-parent](bug-purged-fork-reads-as-parent.md) | An open transaction on a purged fork read its parent |
+| [put-of-empty-content](bug-put-of-empty-content.md) | A put of empty content kept the old |
+| [put-on-collected-id-wipes](bug-put-on-collected-id-wipes.md) | A put on a collected id made the merge wipe the target's entity |
+| [puts-starve](bug-puts-starve.md) | Many puts never committed beside one writer |
+| [receipts-of-a-vast-run](bug-receipts-of-a-vast-run.md) | A vast first mirror fills the catalog |
+| [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
+| [repair-without-room](bug-repair-without-room.md) | A repair on a half-full disk never ended |
+| [replaced-mirror-loses-base](bug-replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
+| [request-crowds-itself-out](bug-request-crowds-itself-out.md) | A large request was told to try later on an idle node |
+| [reroutes-misjudged](bug-reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
+| [resolve-after-close](bug-resolve-after-close.md) | `resolve()` could not answer once the database was closed |
+| [restore-drops-commit](bug-restore-drops-commit.md) | A commit during the last step of a restore was lost |
+| [restored-cluster-cannot-fork](bug-restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
+| [restored-cluster-takes-newer-mirror](bug-restored-cluster-takes-newer-mirror.md) | A restored cluster replaced a mirror that was ahead of it, unasked |
+| [restored-forks-of-mirrors](bug-restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
+| [restored-merge-trusts-lost-remains](bug-restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
+| [restored-merges-differ](bug-restored-merges-differ.md) | Two kinds of merge differ after a restore |
+| [returned-disk](bug-returned-disk.md) | A disk that came back was erased |
+| [reused-commit-id](bug-reused-commit-id.md) | The halves of two commits with one id were taken for one commit |
+| [reused-id-blocks-merges](bug-reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
+| [revived-only-copy](bug-revived-only-copy.md) | A revived shard passed for one with all its replicas |
+| [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row leaves its old link if the prop that named it is gone (open) |
+| [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
+| [rolled-back-volume](bug-rolled-back-volume.md) | A volume that was rolled back elected a log without acknowledged commits |
+| [run-counts-computing-as-waiting](bug-run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
+| [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
+| [segment-for-each-start](bug-segment-for-each-start.md) | Each short life left a segment behind |
+| [sets-depend-on-order](bug-sets-depend-on-order.md) | Sync files gave different results in different orders |
+| [short-log](bug-short-log.md) | A node with the only copy served on from a short log |
+| [short-time-to-live](bug-short-time-to-live.md) | A pause during a fork shortened its time to live |
+| [skipped-split](bug-skipped-split.md) | A parent's snapshot erased the second copy of its child |
+| [slow-line-taken-for-lost-node](bug-slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
+| [staged-commit-in-part](bug-staged-commit-in-part.md) | A large delete or sweep was applied in part |
+| [stale-mirror](bug-stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
+| [stamps-ahead-of-the-clock](bug-stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
+| [store-made-anew](bug-store-made-anew.md) | A store without `CURRENT` was made anew and purged |
+| [streamed-forks-unreadable](bug-streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
+| [studies-after-restore](bug-studies-after-restore.md) | Partners' studies no longer merged home after a restore |
+| [suspended-node](bug-suspended-node.md) | A suspended node served old snapshots as fresh |
+| [sweep-harms-open-transactions](bug-sweep-harms-open-transactions.md) | Sweeps tore open snapshots, and took what had been read |
+| [sync-after-cold-copy](bug-sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
+| [table-written-back-retypes](bug-table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
+| [tag-through-fork-of-mirror](bug-tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
+| [time-of-a-revision](bug-time-of-a-revision.md) | A read at the time of a revision missed it |
+| [two-exports-share-a-file](bug-two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
+| [up-options-and-stopping](bug-up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
+| [upgrade-fills-disk](bug-upgrade-fills-disk.md) | The upgrade filled the disk with props that had been compressed |
+| [usage-errors-exit-with-1](bug-usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |
+| [vacated-space](bug-vacated-space.md) | Replicas that left freed no space |
+| [vast-cycle-stays](bug-vast-cycle-stays.md) | A garbage cycle whose ids do not fit in memory stays |
+| [weak-reads-in-a-partition](bug-weak-reads-in-a-partition.md) | Weak reads were refused in some partitions |
+| [weak-snapshot-moves-back](bug-weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |
+| [wide-csv-refused](bug-wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |
+| [work-outlasts-its-right](bug-work-outlasts-its-right.md) | A merge that was denied still committed |
+| [worker-loses-commits-after-thread](bug-worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
+| [worker-misses-senders-commit](bug-worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
+| [write-frame-hides-unknown-pieces](bug-write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |
+| [writer-drops-pins](bug-writer-drops-pins.md) | A writer could drop a partner's pins |
