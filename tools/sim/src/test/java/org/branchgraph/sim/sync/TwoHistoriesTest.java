@@ -153,6 +153,16 @@ class TwoHistoriesTest {
 
   @Test
   void mirrorOfAMirrorFollowsATakeOver() {
+    relayAfterTakeOver(false);
+  }
+
+  @Test
+  @ExpectedToFail("A relay's mirrors of two clusters are ordered by their stamps")
+  void mirrorOfAMirrorFollowsATakeOverByFiles() {
+    relayAfterTakeOver(true);
+  }
+
+  private static void relayAfterTakeOver(boolean byFiles) {
     Pair.play(
         1,
         SimSpec.of(1),
@@ -166,7 +176,7 @@ class TwoHistoriesTest {
           relay.sync(third.client.remote(), "relay", List.of("origin/main"), 0, moved -> {});
           heir.populate("main", "new", 1);
 
-          send(heir, pair, false, true);
+          send(heir, pair, byFiles, true);
           relay.sync(third.client.remote(), "relay", List.of("origin/main"), 0, moved -> {});
           assertThat(third.graph("relay/origin/main")).isEqualTo(heir.graph("main"));
         });
