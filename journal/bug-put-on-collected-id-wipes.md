@@ -10,3 +10,5 @@ is part of the body, so a delete ends it, and sweeps, syncs and backups carry it
 **Cost.** A put of an entity that does not exist reads the stored header too: one more read for each 1,024 of them, in each layer. `create` is blind, and still replaces the old body.
 
 **Test.** `MergeRebirthTest`.
+
+A tester of this fix, also a model, found that a put which removes a prop wrote nothing, since the new entity lacks it. A marked entity now gets the record.

@@ -24,7 +24,11 @@ public final class Rebirth {
 
   /** The keys of the header, the mark and the former header, whose versions the others take. */
   public static List<ByteString> keys(String id) {
-    return List.of(Keys.header(id), Keys.prop(id, MARK), Keys.prop(id, FORMER_HEADER));
+    return List.of(Keys.header(id), mark(id), Keys.prop(id, FORMER_HEADER));
+  }
+
+  public static ByteString mark(String id) {
+    return Keys.prop(id, MARK);
   }
 
   public static boolean isFormerHeader(ByteString key) {
@@ -56,7 +60,7 @@ public final class Rebirth {
             .setStamp(Remains.writtenAt(header))
             .build();
     return List.of(
-        Records.of(Keys.prop(id, MARK), ByteString.EMPTY),
+        Records.of(mark(id), ByteString.EMPTY),
         Remains.of(former, Remains.since(header.getRemains())));
   }
 
@@ -68,6 +72,6 @@ public final class Rebirth {
   }
 
   public static boolean isMark(ByteString key) {
-    return key.equals(Keys.prop(Keys.entity(key), MARK));
+    return key.equals(mark(Keys.entity(key)));
   }
 }

@@ -8,6 +8,7 @@ import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PackedHeader;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
@@ -94,6 +95,10 @@ final class EntityDraft {
   }
 
   boolean has(String prop, Value value) {
+    if (value.getSerializedSize() == 0 && setSince.containsKey(Rebirth.mark(id))) {
+      // Merges may see a prop that this does not, unless a record removes it.
+      return ByteString.EMPTY.equals(setSince.get(Keys.prop(id, prop)));
+    }
     ByteString present = encoded(prop);
     return present.size() == value.getSerializedSize()
         && Protos.parse(Value.parser(), present).equals(value);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entity;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.SetProps;
@@ -54,6 +55,20 @@ class MergeRebirthTest {
           new Merges(site).merge("study", "review");
           assertThat(new Merges(site).merge("review", "main").getConflictsList()).isEmpty();
           assertDam(site, Map.of("height", 41L, "gates", 3L));
+        });
+  }
+
+  @Test
+  void propsThatPutsRemoveGoFromTheTarget() {
+    play(
+        site -> {
+          for (String name : List.of("owner", "gates")) {
+            Entity.Builder dam =
+                Entity.newBuilder().setId("dam").addProps(Prop.newBuilder().setName(name));
+            site.branch("study").write(tx -> tx.edit(Edit.newBuilder().setPut(dam).build()));
+          }
+          new Merges(site).merge("study", "main");
+          assertDam(site, Map.of("height", 40L));
         });
   }
 
