@@ -62,7 +62,7 @@ final class DryRun {
       Iterators.partition(advice.seeds(), IDS_AT_ONCE)
           .forEachRemaining(
               seeds -> {
-                seeds.forEach(this::meet);
+                meetExisting(seeds);
                 while (!unread.isEmpty()) {
                   List<String> last =
                       unread.subList(Math.max(0, unread.size() - IDS_AT_ONCE), unread.size());
@@ -71,6 +71,16 @@ final class DryRun {
                   meetNeighbours(ids);
                 }
               });
+    }
+
+    /** The mark also suspects an id of which the branch has only tombstones left. */
+    private void meetExisting(List<String> ids) {
+      View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
+      new Reading(gateway)
+          .live(
+              view,
+              Lists.transform(ids, id -> Spans.of(Keys.header(id))),
+              (header, index) -> meet(ids.get(index)));
     }
 
     private void meet(String id) {

@@ -47,4 +47,19 @@ class SharedEntitiesTest {
           assertThat(entities(scene.main)).containsExactly("dam", "gauge", "reading", "turbine");
         });
   }
+
+  @Test
+  void dryRunListsNoEntityOfWhichOnlyATraceIsLeft() {
+    Scene.play(
+        scene -> {
+          SimBranch fork = scene.main.fork("fork");
+          draw(fork, "gauge");
+          fork.write(tx -> tx.delete("gauge"));
+          scene.awaitTraces(1);
+          draw(scene.main, "gauge");
+          scene.age();
+          assertThat(scene.pass(true).getGarbageList())
+              .noneMatch(each -> each.getBranch().equals("fork"));
+        });
+  }
 }
