@@ -116,6 +116,11 @@ public final class SimReplication {
     return alive(group).mapToLong(member -> member.log.lastIndex()).max().orElse(0);
   }
 
+  /** Up to here, every running member of the group has dropped its entries. */
+  public long droppedIndexOf(int group) {
+    return alive(group).mapToLong(member -> member.log.baseIndex()).min().orElse(0);
+  }
+
   /** As the group's leader has them, if it has one. */
   public @Nullable List<Member> votersOf(int group) {
     String leader = leaderOf(group);

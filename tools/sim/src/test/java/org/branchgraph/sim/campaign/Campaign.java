@@ -200,7 +200,8 @@ final class Campaign {
     if (world.chance(0.3)) {
       user.withPastStamp(stamp -> audit(user.at(stamp)));
     } else {
-      audit(user.either());
+      Recorded tx = user.either();
+      garbage.unlessSwept(user, collects() && tx.level == Recorded.Level.WEAK, () -> audit(tx));
     }
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.sim.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
+import static org.branchgraph.api.ErrorCode.EXPIRED;
 import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.sim.client.ClientError;
@@ -28,6 +32,7 @@ import org.branchgraph.sim.world.World;
 final class Garbage implements Workload {
   private static final String KEEPER = "garbage";
   private static final Map<String, Integer> PROPS = Map.of("level", 1);
+  private static final Pattern SWEPT = Pattern.compile("'([^']+)' has been collected since");
 
   private record Cycle(String name, int size, int branch, long askedMillis) {
     List<String> ids() {
@@ -94,6 +99,31 @@ final class Garbage implements Workload {
         .anyMatch(cycle -> graph.entities().containsKey(cycle.ids().getFirst()));
   }
 
+  /** Only a weak transaction may expire because a sweep outran it, and only over garbage. */
+  void unlessSwept(User user, boolean mayExpire, Runnable work) {
+    try {
+      work.run();
+    } catch (ClientError error) {
+      Matcher swept = SWEPT.matcher(String.valueOf(error.getMessage()));
+      if (!(mayExpire && error.code() == EXPIRED && swept.find() && mayGo(user, swept.group(1)))) {
+        throw error;
+      }
+    }
+  }
+
+  /** The studies have their own judge of what the collector took. */
+  private boolean mayGo(User user, String id) {
+    int branch = user.branch().id();
+    Stream<Cycle> young =
+        Stream.concat(cycles.stream(), rewritten.stream())
+            .filter(
+                cycle -> cycle.branch() == branch && user.isWithinRetention(cycle.askedMillis()));
+    Stream<Cycle> revived =
+        revivals.stream().filter(revival -> revival.branch() == branch).map(Revival::cycle);
+    return Studies.owns(id)
+        || (owns(id) && Stream.concat(young, revived).noneMatch(cycle -> cycle.ids().contains(id)));
+  }
+
   private void make(User user) {
     World world = user.world();
     String name = "%s/%d/".formatted(KEEPER, names++);
@@ -151,9 +181,12 @@ final class Garbage implements Workload {
   /** What an open transaction has read is held, with all that it links to. */
   private void holdThenLink(User user, Cycle cycle) {
     World world = user.world();
-    SimTransaction tx = world.chance(0.5) ? user.branch().strong() : user.branch().weak();
+    boolean strong = world.chance(0.5);
+    SimTransaction tx = strong ? user.branch().strong() : user.branch().weak();
     String read = world.pick(cycle.ids());
-    if (!sees(world, tx, read)) {
+    AtomicBoolean seen = new AtomicBoolean();
+    unlessSwept(user, !strong, () -> seen.set(sees(world, tx, read)));
+    if (!seen.get()) {
       tx.rollback();
       return;
     }

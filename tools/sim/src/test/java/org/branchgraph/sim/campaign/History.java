@@ -174,11 +174,11 @@ final class History {
     for (Recorded commit : commits.get(tx.branch.id())) {
       if (commit.edits.stream().flatMap(History::entitiesOf).anyMatch(named::contains)) {
         from =
-            commit.acknowledgedMillis < tx.beganMillis && decides(commit, tx)
+            commit.acknowledgedMillis < tx.beganMillis && bounds(commit, tx)
                 ? Math.max(from, commit.stamp)
                 : from;
         until =
-            commit.beganMillis > tx.refusedMillis && decides(commit, tx)
+            commit.beganMillis > tx.refusedMillis && bounds(commit, tx)
                 ? Math.min(until, commit.stamp)
                 : until;
       }
@@ -187,6 +187,15 @@ final class History {
     assertThat(line.subMap(line.floorKey(from), Math.max(from, until)).values())
         .as("the states in which %s may have been refused with %s", tx, tx.refusal)
         .anyMatch(state -> refuses(state, tx) && readsHoldIn(state, tx));
+  }
+
+  /** A failed condition is ordered with every commit on its entity, whatever that changed. */
+  private boolean bounds(Recorded commit, Recorded refused) {
+    Set<String> required =
+        refused.edits.stream().filter(Edit::hasRequire).map(Anchors::of).collect(toSet());
+    return (refused.refusal == ErrorCode.CONDITION_FAILED
+            && commit.edits.stream().map(Anchors::of).anyMatch(required::contains))
+        || decides(commit, refused);
   }
 
   private boolean decides(Recorded commit, Recorded refused) {

@@ -50,6 +50,20 @@ class HistoryTest {
   }
 
   @Test
+  void findsAConditionThatFailedBeforeAnAcknowledgedCommitOnItsEntity() {
+    play(
+        scene -> {
+          Recorded unanswered = scene.set(1, "a", 1);
+          unanswered.acknowledgedMillis = Long.MAX_VALUE;
+          scene.set(2, "a", 2);
+          scene.world.sleep(2);
+          Recorded tx = scene.user(3).weak();
+          tx.requireAtLeast("a", "level", 1);
+          scene.objectsAfter(() -> scene.refuse(tx, ErrorCode.CONDITION_FAILED), "refused");
+        });
+  }
+
+  @Test
   void findsARefusalThatShouldHaveBeenAConflict() {
     play(
         scene -> {

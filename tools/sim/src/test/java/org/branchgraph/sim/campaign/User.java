@@ -76,10 +76,7 @@ record User(
       boolean excused =
           switch (error.code()) {
             case CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
-            case NOT_FOUND -> mayBeDeleted.test(branch);
-            case EXPIRED ->
-                mayBeDeleted.test(branch)
-                    || String.valueOf(error.getMessage()).contains("has been collected since");
+            case NOT_FOUND, EXPIRED -> mayBeDeleted.test(branch);
             default -> false;
           };
       if (!excused) {

@@ -6,11 +6,14 @@ import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
+import java.util.Map;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +68,48 @@ class DamageTest {
           cluster.node(2).start();
 
           world.sleep(20_000);
+          assertThat(entities(main)).isEqualTo(101);
+        });
+  }
+
+  @Test
+  void commitsThatACheckpointDroppedFromADamagedReplicasLogAreNeverMissed() {
+    Seeds.run(
+        20,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC.withShards(1, 1));
+          SimBranch main = cluster.client().branch("main");
+          create(main, "before", 50);
+          cluster.replication().setCheckpointMillisMax(1000);
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.nodes().forEach(SimNode::start);
+          cluster.awaitHealthy();
+          world.sleep(2000);
+          cluster.node(2).crash();
+          create(main, "unseen", 50);
+          long unseen = cluster.replication().lastIndexOf(1);
+          // Entries are kept for an absent member until later ones have filled some segments.
+          for (int round = 0; cluster.replication().droppedIndexOf(1) < unseen; round++) {
+            assertThat(round).as("commits without a checkpoint").isLessThan(200);
+            String filler = round + "x".repeat(10_000);
+            main.write(tx -> tx.set("root", Map.of("filler", filler)));
+            world.sleep(500);
+          }
+
+          cluster.node(0).rot(range -> true);
+          cluster.node(1).crash();
+          cluster.node(0).start();
+          cluster.node(2).start();
+
+          for (int round = 0; round < 3; round++) {
+            assertThat(ClientError.codeOf(() -> assertThat(entities(main)).isEqualTo(101)))
+                .isIn(null, ErrorCode.UNAVAILABLE);
+            world.sleep(20_000);
+          }
+
+          cluster.node(1).start();
+          awaitSettled(cluster, status -> status.getProblemsCount() == 0);
+          cluster.node(1).crash();
           assertThat(entities(main)).isEqualTo(101);
         });
   }

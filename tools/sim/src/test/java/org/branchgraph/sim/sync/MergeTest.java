@@ -34,6 +34,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Graph.Arc;
 import org.junit.jupiter.api.Test;
 
 /** Three-way merge. */
@@ -72,26 +73,24 @@ class MergeTest {
                   .map(graph -> facts(graph.only(id -> !disputed.contains(id))))
                   .toList();
           Map<String, Object> expected = threeWay(sides.get(0), sides.get(1), sides.get(2), prefer);
-          Map<String, Object> preferred = sides.get(prefer == Side.SOURCE ? 1 : 2);
+          Graph undisputed = winner.only(id -> !disputed.contains(id));
           for (MergeConflict conflict : result.getConflictsList()) {
-            // These are settled by links that are in no conflict themselves, as the winner has
-            // them.
-            if (Set.of("unreachable", "route").contains(conflict.getKind())) {
-              preferred.forEach(
-                  (fact, value) -> {
-                    if (fact.startsWith("link ") && sides.get(3).containsKey(fact)) {
-                      expected.putIfAbsent(fact, value);
-                    }
-                  });
-              expected
-                  .keySet()
-                  .removeIf(
-                      fact ->
-                          conflict.getKind().equals("route")
-                              && fact.startsWith(
-                                  "link " + conflict.getId() + "-" + conflict.getName() + ":")
-                              && !preferred.containsKey(fact)
-                              && !sides.get(3).containsKey(fact));
+            // These are settled by links that are in no conflict themselves.
+            if (conflict.getKind().equals("unreachable")) {
+              linksLeadingTo(conflict.getId(), winner, merged).stream()
+                  .filter(undisputed.links()::containsKey)
+                  .forEach(arc -> expected.putIfAbsent("link " + arc, winner.links().get(arc)));
+            } else if (conflict.getKind().equals("route")) {
+              for (Arc arc : undisputed.arcsAt(conflict.getId(), false, conflict.getName())) {
+                if (merged.links().containsKey(arc)) {
+                  expected.putIfAbsent("link " + arc, winner.links().get(arc));
+                }
+              }
+              Graph loser = prefer == Side.SOURCE ? target : source;
+              loser.arcsAt(conflict.getId(), false, conflict.getName()).stream()
+                  .filter(
+                      arc -> !winner.links().containsKey(arc) && !merged.links().containsKey(arc))
+                  .forEach(arc -> expected.remove("link " + arc));
             }
           }
           assertThat(sides.get(3)).isEqualTo(expected);
@@ -346,6 +345,17 @@ class MergeTest {
   }
 
   /** Every type, prop, content and link, by name. */
+  /** On paths that both graphs have. */
+  private static List<Arc> linksLeadingTo(String id, Graph winner, Graph merged) {
+    Graph shared = winner.copy();
+    shared.links().keySet().retainAll(merged.links().keySet());
+    Set<String> above = shared.reach(id, true, null, Integer.MAX_VALUE);
+    return shared.links().keySet().stream()
+        .filter(arc -> above.contains(arc.source()))
+        .filter(arc -> arc.target().equals(id) || above.contains(arc.target()))
+        .toList();
+  }
+
   private static Map<String, Object> facts(Graph graph) {
     Map<String, Object> facts = new TreeMap<>();
     graph.links().forEach((arc, props) -> facts.put("link " + arc, props));
