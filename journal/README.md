@@ -140,6 +140,7 @@ and its [glossary](../docs/architecture.md#glossary) explains the words. "The cu
 | --- | --- |
 | [roofline](roofline.md) | What a commit of the night costs, beside the hardware's limits |
 | [measuring](measuring.md) | How the benchmark measures, and finds the highest rate |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
 | [past-performance](past-performance.md) | The figures of 0.1.0 and 0.2.0 on one machine, beside PostgreSQL's |
 | [past-scale](past-scale.md) | The figures of 0.1.0 on up to 1,000 nodes |
 | [scale](scale.md) | What broke in those runs, and how it was mended |

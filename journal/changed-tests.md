@@ -247,3 +247,40 @@ Four tests of `RevivalTest` demanded what is now the [bug](bug-sweep-harms-open-
 | --- | --- |
 | `MergeCollectionTest.entityCreatedAgainHasNothingOfItsCollectedBody` | Made the entity again by `put`, and so demanded the [bug](bug-put-on-collected-id-wipes.md). It now uses `create`. |
 | `MergeTest.randomMergesAgreeWithTheModel…` | Its model did not know that `unreachable` and `route` conflicts are settled by other links. Once timing changed, seed 37 drew the first, with a right result. Only after such a conflict may links now be as the winner has them. |
+
+## A reading of the changes made with the bug fixes
+
+A model that wrote none of these changes read every change to a test, judge or harness that 880b21b had, up to cbe47f1. It ran nothing, so each verdict rests on reading alone.
+It found four weakened, which another model then mended in cbe47f1, and it read that too. † marks a change that the sections above do not list.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| † The campaign's `User.tolerating` excused every `Expired` that named a collected entity | Weakened, now narrowed | It did so at any level and for any entity. Now only a weak transaction is excused, and only over garbage or a study's entity. That still accepts an error that 880b21b never gave, and that [failed a benchmark run](cost-of-the-fixes.md). |
+| `MergeTest.randomMergesAgreeWithTheModel…` | Weakened, now narrowed | One `unreachable` or `route` conflict excused any of the winner's links. Now it excuses only those that lead to its entity, or are of its route. The model still takes these conflicts from the merge's own report, and allows those links without demanding them. |
+| † The campaign's `History.checkRefusal` | Weakened in one case, now stricter | For a failed condition, only commits that changed its outcome bounded the states, where any commit on the entity had. That is restored. It now also judges three other refusals, the order of writes, and ages. |
+| `DamageTest.commitsThatOnlyADamagedReplicasLogHoldsSurvive` rules out checkpoints | Narrowed, now covered | The scene was changed after a seed failed, and the failing case was dropped. A new test forces the checkpoint, and demands all commits or `Unavailable`, and all once the node is back. |
+| `RevivalTest.transactionsThatOverlap…` waits ten minutes | A limit was eased, with the promise | The collector now waits that long on purpose. The test proves less: garbage had to go in the next pass. |
+| `RevivalTest.silentNodeIsPassedOver…` is gone | It demanded a bug | It demanded that a held entity go. `HoldsTest` demands the opposite, and that retiring the node ends the wait. It has no counterpart of the last demand, that a transaction of a node that was passed over cannot commit. |
+| `RevivalTest.readAfterTheSweep…` | It demanded a bug | It demanded a torn snapshot. The other demands are now made of a strong transaction, where it was a weak one. |
+| `RevivalTest.linkOrReadThatRaces…` allows `Expired` | The promise changed | What must be left is the same. |
+| `DeletedNamesTest.aNodeThatNobodyAnswers…` | It demanded a bug | One exact answer replaces another. |
+| `FeedTest.aBystanderHears…` is replaced | It demanded a bug | It demanded late news. The new limit is 100 ms for 1.5 s, but on three nodes for eight, and nothing bounds the number of updates now. |
+| `RestoreTest.restoredClusterGoesOnSyncing…` takes over first | It demanded a bug | The later syncs are still plain ones. |
+| `BackupChainTest.partnerWorksOnAMirror…` takes over | It demanded a bug; changed more than needed | The option is in the helper, so the original cluster's first sync has it too. A plain sync from a clock that was ahead is no longer in this test. |
+| `OldImportsTest.riverStaysInForks…` and `DataFormatTest.whatTheFirstRelease…` | The promise changed | The upgrade now keeps every entity of 0.1.0. Both still make exact demands. |
+| `ChunkSetsTest.runThatReplacesAnAbandonedOne…` | The same text, but it proves less | Its incomplete set leaves nothing to erase. `SetOrderTest` has that scene now. |
+| `MergeCollectionTest.entityCreatedAgain…` uses `create` | It demanded a bug | The assertions are the same. |
+| `TimeOfDayTest.aTimeThatNoStampStandsForIsRefused` | As strict | It reaches the same state in another way, and still asserts that the stamps are out of order. |
+| `FreshnessTest.aClientCannotTakeAShardsClockIntoTheFuture` | Stricter | The wild stamp is still 25 s ahead, and the lead allowed is 0.1 s for 3.1. |
+| † `ClockRestartTest`, † `ArchiveIT` | Stricter | An age must cover the whole lag. The `put` runs under a missing locale. |
+| † `MemoryGraph` interrupts an import only between reaches | The design changed | It has fewer points of interruption, but `Importer` does keep a reach's edits in one commit. The helper assumes that, and does not check it. |
+| † `Twins` excuses two differences between conflicts | As strict | Only in the new, varied histories. The old ones make the same draws and demands. |
+| † `Nemesis` has one more fault, and the campaign has `Rights` | Stricter | No fault, count or limit was taken away. Each seed now plays another history. |
+| `Rights.finish` repeats its last commit | Sound | The test is itself new. The commit must still land, and `Denied` still fails it. |
+| † The simulated client sends its time, its last stamp with a commit, and `snapshot_unseen` | As strict | The Java and Python clients send the same. |
+| † `SimFolder` marks a restored disk as lacking batches | As strict | It follows a new method of `Seal`. A move, which loses nothing, leaves only the older trace. |
+| † `torture`'s judge | Stricter | It adds the order of writes, stamps against the clock, and ages against the lag, the last two within 0.5 s. Refusals that it excused are now judged. |
+| † `LargeClusterTest` serves the console through an adapter of its own | As strict | The console no longer is an HTTP handler. The assertions are the same. |
+| † `test_inherited.py`, `test_faults.py`, `TransportTest`, `ComebackTest`, `TestNode`, `LateCopies`, `Stage`, and messages in the harnesses and the benchmark | As strict | Names, signatures, helpers that moved, and formats that no longer depend on the locale. |
+
+The other files only gain tests or helpers. No count of seeds was lowered, and only new tests are marked as expected to fail.
