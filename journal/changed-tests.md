@@ -273,7 +273,7 @@ It found four weakened, which another model then mended in cbe47f1, and it read 
 | `TimeOfDayTest.aTimeThatNoStampStandsForIsRefused` | As strict | It reaches the same state in another way, and still asserts that the stamps are out of order. |
 | `FreshnessTest.aClientCannotTakeAShardsClockIntoTheFuture` | Stricter | The wild stamp is still 25 s ahead, and the lead allowed is 0.1 s for 3.1. |
 | † `ClockRestartTest`, † `ArchiveIT` | Stricter | An age must cover the whole lag. The `put` runs under a missing locale. |
-| † `MemoryGraph` interrupts an import only between reaches | The design changed | It has fewer points of interruption, but `Importer` does keep a reach's edits in one commit. The helper assumes that, and does not check it. |
+| † `MemoryGraph` interrupts an import only between reaches | The design changed | It has fewer points of interruption, but `Importer` does keep a reach's edits in one commit, unless they are very many. The helper assumes that, and does not check it. |
 | † `Twins` excuses two differences between conflicts | As strict | Only in the new, varied histories. The old ones make the same draws and demands. |
 | † `Nemesis` has one more fault, and the campaign has `Rights` | Stricter | No fault, count or limit was taken away. Each seed now plays another history. |
 | `Rights.finish` repeats its last commit | Sound | The test is itself new. The commit must still land, and `Denied` still fails it. |
