@@ -241,6 +241,17 @@ Four tests of `RevivalTest` demanded what is now the [bug](bug-sweep-harms-open-
 | `transactionsThatOverlapWithoutEndDoNotStarveIt` | Waits ten minutes before the garbage must go. |
 | `silentNodeIsPassedOverOnlyWhenItsTransactionsCannotWrite` | Demanded that a held entity go after 160 s. Two tests of `HoldsTest` replace it. |
 
+## Four tests made strict again
+
+A model that read the changes since 880b21b found these weakened, and another tightened them. All pass on their usual seeds, so no bug had been hidden there.
+
+| Test | Was weakened to | Now |
+| --- | --- | --- |
+| The campaign's `User.tolerating` | Any `Expired` that said "has been collected since" | As it was. `Garbage.unlessSwept` excuses that error only where the campaign collects, in a weak audit or the first read of a weak revival. The entity must be of a cycle that is neither young nor revived on that branch, or of a study, whose own judge says what may go. |
+| `MergeTest.randomMergesAgreeWithTheModel…` | After one `unreachable` or `route` conflict, any link of the winner | Only links on a path to the conflict's entity that the winner and the result share, or links of the route's entity and type. It does not demand the fewest such links. 200 seeds pass. |
+| `History.checkRefusal` | A failed condition's window was bounded only by commits that flip the outcome | Every commit on a required entity bounds it again. A new case of `HistoryTest` fails without that. |
+| `DamageTest` | No checkpoint before the damage | A second scene waits until the log has dropped the commits. A strong read must be refused or whole, and whole once the healthy replica is back. On each of 200 seeds the shard refused until then. |
+
 ## Merges
 
 | Test | Change |

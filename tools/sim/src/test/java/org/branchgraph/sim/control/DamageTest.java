@@ -55,12 +55,7 @@ class DamageTest {
           // After a checkpoint the log would not hold them, and only the node that stays down
           // would.
           cluster.replication().setCheckpointMillisMax(Integer.MAX_VALUE);
-          cluster.nodes().forEach(SimNode::crash);
-          cluster.nodes().forEach(SimNode::start);
-          cluster.awaitHealthy();
-          world.sleep(2000);
-          cluster.node(2).crash();
-          create(main, "unseen", 50);
+          commitWithoutTheLastNode(cluster, main);
 
           cluster.node(0).rot(range -> true);
           cluster.node(1).crash();
@@ -81,12 +76,7 @@ class DamageTest {
           SimBranch main = cluster.client().branch("main");
           create(main, "before", 50);
           cluster.replication().setCheckpointMillisMax(1000);
-          cluster.nodes().forEach(SimNode::crash);
-          cluster.nodes().forEach(SimNode::start);
-          cluster.awaitHealthy();
-          world.sleep(2000);
-          cluster.node(2).crash();
-          create(main, "unseen", 50);
+          commitWithoutTheLastNode(cluster, main);
           long unseen = cluster.replication().lastIndexOf(1);
           // Entries are kept for an absent member until later ones have filled some segments.
           for (int round = 0; cluster.replication().droppedIndexOf(1) < unseen; round++) {
@@ -136,5 +126,15 @@ class DamageTest {
           cluster.replication().releaseAll();
           awaitSettled(cluster, status -> status.getProblemsCount() == 0);
         });
+  }
+
+  /** Restarts all nodes first, so that they take up the time between checkpoints. */
+  private static void commitWithoutTheLastNode(SimCluster cluster, SimBranch main) {
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitHealthy();
+    cluster.world().sleep(2000);
+    cluster.node(2).crash();
+    create(main, "unseen", 50);
   }
 }
