@@ -189,6 +189,7 @@ final class Bookings {
     Branch.Builder branch = held.branch().toBuilder().clearPublished();
     boolean restoring = Origins.isRestoring(held.copy().getOrigin());
     Copy.Builder copy = held.copy().toBuilder().clearWriter().setTouchedAt(now);
+    copy.setMirroredAt(Math.max(copy.getMirroredAt(), run.getMirroredAt()));
     for (Published each : held.branch().getPublishedList()) {
       if (restoring || isStillNeeded(held.branch(), each)) {
         branch.addPublished(each);
@@ -240,7 +241,7 @@ final class Bookings {
           mirror != null
               && mirror.yieldsTo(copy.getSource(), copy.getPredecessorsList())
               && !mirror.isPast(copy.getInheritedUntilMap())
-              && mirror.isBefore(copy.getSource(), last);
+              && mirror.isBefore(copy.getSource(), last, copy.getMirroredAt());
       if (holder != null && !older) {
         copy.clearOwedTo();
         // It has nothing for forks to stand on if the mirror has its only stop.

@@ -54,9 +54,15 @@ final class Copies {
       return last() > inheritedUntil.getOrDefault(copy.getSource().getCluster(), Long.MAX_VALUE);
     }
 
-    /** The stamps of two clusters say nothing about each other, and a successor's come later. */
-    boolean isBefore(SourceBranch source, long stamp) {
-      return !isFrom(source.getCluster()) || last() < stamp;
+    /**
+     * The stamps of two clusters say nothing about each other, and a successor's come later. Two
+     * mirrors that one cluster passes on may have such stamps, so its own time orders them.
+     */
+    boolean isBefore(SourceBranch source, long stamp, long mirroredAt) {
+      boolean twoMirrors =
+          !copy.getSource().equals(source) && copy.getMirroredAt() != 0 && mirroredAt != 0;
+      return !isFrom(source.getCluster())
+          || (twoMirrors ? copy.getMirroredAt() < mirroredAt : last() < stamp);
     }
 
     boolean has(long stamp) {

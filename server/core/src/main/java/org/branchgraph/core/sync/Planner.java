@@ -24,6 +24,7 @@ import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
@@ -132,7 +133,7 @@ final class Planner {
       if (held.getBranch().getCluster() == cluster
           && asked.contains(held.getName())
           && held.getPublishedCount() > 0
-          && log.denies(held.getPublishedList().getLast())) {
+          && mayBeAhead(held)) {
         throw INVALID_ARGUMENT.because(
             Verdict.ahead(
                 holdings.getOrigin() + "/" + held.getName(), held.getPublishedList().getLast()));
@@ -140,9 +141,20 @@ final class Planner {
     }
   }
 
+  /**
+   * A mirror's last stamp stays pinned here, so one that nothing vouches for may be of a lost
+   * history, however old it is. That says nothing of a deleted branch, whose pins go with it.
+   */
+  private boolean mayBeAhead(HeldBranch held) {
+    long last = held.getPublishedList().getLast();
+    Subject subject = find(held.getBranch());
+    return subject == null ? log.denies(last) : !log.vouchesFor(subject.branch, last);
+  }
+
   /** Takes the partner to have what the export with that stamp is known to have sent. */
   List<SyncPlan.Wave> forFiles(long since) {
     for (Subject subject : subjects.values()) {
+      doubtIfLost(subject.origin);
       Branch branch = subject.branch;
       boolean mayHave =
           branch.getParent() == 0
@@ -164,6 +176,13 @@ final class Planner {
     return plan(false);
   }
 
+  /** The partner may have this fork point from before a revival, and would build on that copy. */
+  private void doubtIfLost(@Nullable Layer forkPoint) {
+    if (forkPoint != null && LostCommits.mayBeIn(catalog, forkPoint.stamp())) {
+      subject(forkPoint.id()).doubtful.add(forkPoint.stamp());
+    }
+  }
+
   private List<SyncPlan.Wave> plan(boolean direct) {
     List<Subject> forksFirst = new ArrayList<>(subjects.values());
     forksFirst.sort(Comparator.comparingInt(subject -> -depths.of(subject.branch)));
@@ -182,6 +201,9 @@ final class Planner {
     Run.Builder run = Runs.describe(catalog, subject.branch).addAllStops(subject.stops);
     if (subject.goal != 0) {
       run.setName(subject.branch.getName());
+      subject.branch.getPublishedList().stream()
+          .filter(published -> published.getStamp() == subject.stops.last())
+          .forEach(published -> run.setMirroredAt(published.getSettledAt()));
     }
     if (takeOver) {
       run.clearInheritedUntil();

@@ -85,7 +85,8 @@ sealed interface Verdict {
 
   private static boolean isBehind(Copies.@Nullable Held mirror, Run run) {
     return Runs.isNamed(run)
-        && (mirror == null || mirror.isBefore(run.getBranch(), Runs.stamp(run)));
+        && (mirror == null
+            || mirror.isBefore(run.getBranch(), Runs.stamp(run), run.getMirroredAt()));
   }
 
   /**

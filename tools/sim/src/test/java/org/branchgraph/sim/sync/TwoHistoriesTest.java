@@ -123,24 +123,11 @@ class TwoHistoriesTest {
         pair -> {
           Site home = pair.source;
           home.populate("main", "r", 3);
-          int shard = home.cluster.shardOf(home.branch("main"), "root").getId();
-          List<SimNode> lost = new ArrayList<>(home.cluster.nodes());
-          SimNode leader = home.cluster.leaderOf(shard);
-          SimNode survivor = lost.remove(lost.getFirst() == leader ? 1 : 0);
-          pair.world.sleep(3000);
-          home.cluster.replication().hold(shard, survivor.address());
-          home.branch("main").write(tx -> tx.set("root", Map.of("lost", true)));
+          Runnable revive = commitThatARevivalLoses(pair);
           pair.sync(0, "main");
           long since =
               pair.pump.backup(List.of("*"), 0, m -> {}, (w, c) -> {}).manifest().getStamp();
-          pair.world.sleep(3000);
-          lost.forEach(SimNode::crash);
-          home.cluster.replication().releaseAll();
-          pair.world.sleep(10_000);
-          ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
-          lost.forEach(node -> revive.addLost(node.name()));
-          home.cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
-          pair.world.sleep(15_000);
+          revive.run();
           assertThat(home.digest("main")).isNotEqualTo(pair.target.digest("origin/main"));
 
           Pump.Backup next = pair.pump.backup(List.of("*"), since, m -> {}, (w, c) -> {});
@@ -151,13 +138,59 @@ class TwoHistoriesTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wholeExportAfterARevivalLeavesNoLostCommitInAForksMirror(boolean withParent) {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Runnable revive = commitThatARevivalLoses(pair);
+          home.branch("main").fork("wet");
+          pair.apply(pair.export(0, 0, "main", "wet").chunks());
+          revive.run();
+          assertThat(home.digest("wet")).isNotEqualTo(pair.target.digest("origin/wet"));
+
+          String[] names = withParent ? new String[] {"main", "wet"} : new String[] {"wet"};
+          Pair.Export whole = pair.export(0, 0, names);
+          assertThat(pair.apply(whole.chunks())).isEmpty();
+          pair.assertMirrored(names);
+          home.remove("wet", "r1");
+          assertThat(pair.apply(pair.export(whole.stamp(), 0, names).chunks())).isEmpty();
+          pair.assertMirrored(names);
+        });
+  }
+
+  /** Commits to `main` behind one replica's back; returns what revives its shard from that one. */
+  private static Runnable commitThatARevivalLoses(Pair pair) {
+    Site home = pair.source;
+    int shard = home.cluster.shardOf(home.branch("main"), "root").getId();
+    List<SimNode> lost = new ArrayList<>(home.cluster.nodes());
+    SimNode leader = home.cluster.leaderOf(shard);
+    SimNode survivor = lost.remove(lost.getFirst() == leader ? 1 : 0);
+    pair.world.sleep(3000);
+    home.cluster.replication().hold(shard, survivor.address());
+    home.branch("main").write(tx -> tx.set("root", Map.of("lost", true)));
+    return () -> {
+      pair.world.sleep(3000);
+      lost.forEach(SimNode::crash);
+      home.cluster.replication().releaseAll();
+      pair.world.sleep(10_000);
+      ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
+      lost.forEach(node -> revive.addLost(node.name()));
+      home.cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+      pair.world.sleep(15_000);
+    };
+  }
+
   @Test
   void mirrorOfAMirrorFollowsATakeOver() {
     relayAfterTakeOver(false);
   }
 
   @Test
-  @ExpectedToFail("A relay's mirrors of two clusters are ordered by their stamps")
   void mirrorOfAMirrorFollowsATakeOverByFiles() {
     relayAfterTakeOver(true);
   }
@@ -183,7 +216,6 @@ class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail("A stamp that is older than the record of plans is not known to be lost")
   void mirrorThatIsAheadIsStillRefusedAfterManyOtherPlans() {
     Pair.play(
         1,
@@ -193,12 +225,56 @@ class TwoHistoriesTest {
           pair.source.populate("main", "lost", 1);
           pair.sync(0, "main");
           putBack.run();
-          for (int i = 0; i < 130; i++) {
-            pair.export(0, 0, "main");
-          }
+          outrunTheRecordOfPlans(pair);
 
           assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+          send(pair.source, pair, false, true);
+          pair.assertMirrored("main");
         });
+  }
+
+  @Test
+  void mirrorThatIsOnlyOldIsSyncedAfterManyOtherPlans() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "main", "wet");
+          pair.source.client.deleteBranch("wet");
+          pair.source.remove("main", "r1");
+          outrunTheRecordOfPlans(pair);
+          pair.source.branch("main").fork("wet");
+
+          pair.sync(0, "main", "wet");
+          pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("Past the record of plans, a lost branch is not told from a deleted one")
+  void mirrorOfALostBranchIsStillRefusedAfterManyOtherPlans() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Runnable putBack = coldCopy(pair.source);
+          pair.source.branch("main").fork("wet");
+          pair.source.populate("wet", "lost", 1);
+          pair.sync(0, "wet");
+          putBack.run();
+          outrunTheRecordOfPlans(pair);
+          pair.source.branch("main").fork("wet");
+
+          assertThatThrownBy(() -> pair.sync(0, "wet")).hasMessageContaining("--take-over");
+        });
+  }
+
+  private static void outrunTheRecordOfPlans(Pair pair) {
+    for (int i = 0; i < 130; i++) {
+      pair.export(0, 0, "main");
+    }
   }
 
   private static void send(Site from, Pair pair, boolean byFiles, boolean takeOver) {
