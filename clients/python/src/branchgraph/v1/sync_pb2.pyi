@@ -137,7 +137,7 @@ class ListPartnersRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ["branches", "complete", "globs", "since", "stamp"]
+    __slots__ = ["branches", "complete", "globs", "lost_stamps", "since", "stamp"]
     class Base(_message.Message):
         __slots__ = ["merged_at", "source", "stamp"]
         MERGED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -170,6 +170,13 @@ class Manifest(_message.Message):
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ...) -> None: ...
+    class LostStampsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class Pin(_message.Message):
         __slots__ = ["holder", "key", "stamp", "tagger"]
         HOLDER_FIELD_NUMBER: _ClassVar[int]
@@ -184,14 +191,16 @@ class Manifest(_message.Message):
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     GLOBS_FIELD_NUMBER: _ClassVar[int]
+    LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
     complete: bool
     globs: _containers.RepeatedScalarFieldContainer[str]
+    lost_stamps: _containers.ScalarMap[int, int]
     since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ["name"]
@@ -261,7 +270,7 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "branch", "descent", "direct", "imports_kept_from", "inherited_until", "name", "of_backup", "predecessors", "stops"]
+    __slots__ = ["base", "base_stamp", "branch", "descent", "direct", "imports_kept_from", "inherited_until", "mirrored_at", "name", "of_backup", "predecessors", "stops"]
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -276,6 +285,7 @@ class Run(_message.Message):
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    MIRRORED_AT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     OF_BACKUP_FIELD_NUMBER: _ClassVar[int]
     PREDECESSORS_FIELD_NUMBER: _ClassVar[int]
@@ -287,11 +297,12 @@ class Run(_message.Message):
     direct: bool
     imports_kept_from: int
     inherited_until: _containers.ScalarMap[int, int]
+    mirrored_at: int
     name: str
     of_backup: bool
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]

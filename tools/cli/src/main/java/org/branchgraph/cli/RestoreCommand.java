@@ -12,6 +12,7 @@ import org.branchgraph.client.Isolation;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.pump.Restore;
+import org.branchgraph.pump.Revivals;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -31,8 +32,9 @@ final class RestoreCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     requireEmpty(db.branch("main"));
-    List<Manifest> manifests =
-        folders.stream().flatMap(folder -> new BackupFolder(folder).manifest().stream()).toList();
+    List<Manifest> given = manifests();
+    folders = folders.stream().filter(folder -> !isSuperseded(folder, given)).toList();
+    List<Manifest> manifests = manifests();
     Transfer transfer = new Transfer(output);
     Restore.Result result;
     try (RecutFiles recut = new RecutFiles()) {
@@ -48,6 +50,19 @@ final class RestoreCommand extends BulkCommand {
       output.progress("The tag " + tag + " is left out: none of these backups has its snapshot.");
     }
     transfer.report("Restored", result.moved(), restored.getBranchesList());
+  }
+
+  private List<Manifest> manifests() {
+    return folders.stream()
+        .flatMap(folder -> new BackupFolder(folder).manifest().stream())
+        .toList();
+  }
+
+  private static boolean isSuperseded(Path folder, List<Manifest> given) {
+    return new BackupFolder(folder)
+        .manifest()
+        .filter(each -> Revivals.isSuperseded(each, given))
+        .isPresent();
   }
 
   /** For a backup that has a list of its branches in place of a manifest. */

@@ -36,6 +36,7 @@ public final class Restore {
 
   /** Both may be in any order. Refuses if a backup of the chain is missing. */
   public Restore(List<StoredChunk> stored, List<Manifest> manifests) {
+    Revivals.requireOneHistory(manifests);
     for (StoredChunk chunk : stored) {
       List<StoredChunk> ofRun = chunks.computeIfAbsent(chunk.run(), run -> new ArrayList<>());
       if (ofRun.isEmpty()) {

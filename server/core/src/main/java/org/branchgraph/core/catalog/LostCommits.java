@@ -2,6 +2,8 @@ package org.branchgraph.core.catalog;
 
 import com.google.protobuf.Int64Value;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The stamps at which a sync or backup may have carried commits that a revival has given up. */
 public final class LostCommits {
@@ -29,11 +31,17 @@ public final class LostCommits {
     return row == null ? 0 : row.getValue();
   }
 
+  /** Each is from above its key up to its value. */
+  public static Map<Long, Long> ranges(CatalogView catalog) {
+    Map<Long, Long> ranges = new TreeMap<>();
+    catalog
+        .rows(TABLE, "")
+        .forEach((kept, sent) -> ranges.put(HexFormat.fromHexDigitsToLong(kept), sent.getValue()));
+    return ranges;
+  }
+
   public static boolean mayBeIn(CatalogView catalog, long stamp) {
-    return catalog.rows(TABLE, "").entrySet().stream()
-        .anyMatch(
-            row ->
-                HexFormat.fromHexDigitsToLong(row.getKey()) < stamp
-                    && stamp <= row.getValue().getValue());
+    return ranges(catalog).entrySet().stream()
+        .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue());
   }
 }

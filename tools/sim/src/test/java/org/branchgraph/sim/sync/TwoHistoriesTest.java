@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Revivals;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.model.Graph;
@@ -161,6 +163,40 @@ class TwoHistoriesTest {
           assertThat(pair.apply(pair.export(whole.stamp(), 0, names).chunks())).isEmpty();
           pair.assertMirrored(names);
         });
+  }
+
+  @Test
+  void backupsFromBothSidesOfARevivalAreNeverMixed() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Runnable revive = commitThatARevivalLoses(pair);
+          home.branch("main").fork("wet");
+          List<ByteString> all = new ArrayList<>();
+          Manifest wet = backUp(pair, "wet", all);
+          Manifest main = backUp(pair, "main", all);
+          revive.run();
+          List<ByteString> chunks = new ArrayList<>();
+          Manifest later = backUp(pair, "wet", chunks);
+          all.addAll(chunks);
+          List<Manifest> given = List.of(wet, main, later);
+
+          assertThatThrownBy(() -> pair.target.restore(all, given)).hasMessageContaining("revival");
+          assertThat(given)
+              .filteredOn(each -> Revivals.isSuperseded(each, given))
+              .containsExactly(wet);
+          pair.target.restore(chunks, List.of(later));
+          assertThat(pair.target.graph("wet")).isEqualTo(home.graph("wet"));
+        });
+  }
+
+  private static Manifest backUp(Pair pair, String branch, List<ByteString> chunks) {
+    return pair.pump
+        .backup(List.of(branch), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()))
+        .manifest();
   }
 
   /** Commits to `main` behind one replica's back; returns what revives its shard from that one. */

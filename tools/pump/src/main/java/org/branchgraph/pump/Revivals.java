@@ -1,0 +1,51 @@
+package org.branchgraph.pump;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.branchgraph.api.Glob;
+import org.branchgraph.api.Manifest;
+
+/**
+ * Keeps a restore to one history. Backups from both sides of a revival may hold two graphs under
+ * one stamp, such as a fork point, and their runs do not say which is which.
+ */
+public final class Revivals {
+  private Revivals() {}
+
+  /** Whether the backup is of a lost history, and a later one was asked for all that it was. */
+  public static boolean isSuperseded(Manifest backup, List<Manifest> all) {
+    return all.stream().anyMatch(later -> disowns(later, backup) && covers(later, backup));
+  }
+
+  static void requireOneHistory(List<Manifest> all) {
+    for (Manifest backup : all) {
+      if (all.stream().anyMatch(later -> disowns(later, backup))) {
+        throw new IllegalStateException(
+            ("the backup of stamp %s may have commits that a revival gave up; leave it out, or"
+                    + " restore it without those made after the revival")
+                .formatted(backup.getStamp()));
+      }
+    }
+  }
+
+  private static boolean disowns(Manifest later, Manifest backup) {
+    long stamp = backup.getStamp();
+    return stamp < later.getStamp()
+        && later.getLostStampsMap().entrySet().stream()
+            .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue());
+  }
+
+  private static boolean covers(Manifest later, Manifest backup) {
+    Set<String> names =
+        later.getBranchesList().stream().map(Manifest.Entry::getName).collect(Collectors.toSet());
+    List<Glob> globs = later.getGlobsList().stream().map(Glob::new).toList();
+    return later.getGlobsList().containsAll(backup.getGlobsList())
+        && backup.getBranchesList().stream()
+            .filter(entry -> !entry.getName().isEmpty() && !names.contains(entry.getName()))
+            .allMatch(
+                entry ->
+                    !entry.hasMirrorOf()
+                        && globs.stream().anyMatch(glob -> glob.matches(entry.getName())));
+  }
+}
