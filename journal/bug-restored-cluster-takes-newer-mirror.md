@@ -11,7 +11,8 @@ then on. If the mirror's stamp was ahead of the new cluster's clock, files were 
 mirror that is past it, unless the source was given `--take-over`. Otherwise a successor's run replaces the mirror whatever the stamps are,
 and the clock leaps only for a direct `--take-over`. A first version never leapt, and a
 tester found that a mirror of the mirror then stayed behind (`TwoHistoriesTest.mirrorOfAMirrorFollowsATakeOver`). After a take-over by files
-that still happens, and `mirrorOfAMirrorFollowsATakeOverByFiles` is expected to fail.
+nothing leaps, so the run of a mirror now says when its stamp arrived at the relay, and the third cluster orders two mirrors of one name by
+that (`mirrorOfAMirrorFollowsATakeOverByFiles`). Ordering them by descent would have missed forks made after the restore.
 
 **Cost.** A new option, which a real recovery needs once. A drill still takes over a mirror that is not ahead, as release 0.2.0 documented.
 

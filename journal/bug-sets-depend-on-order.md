@@ -12,6 +12,11 @@ that it brought, and so was a mirror that lost its name. Holdings left out spool
 goes to a hidden copy, unless the mirror has had and dropped such stamps. A mirror that lost its name still serves as a base. Holdings list
 spooled direct runs.
 
-**Cost.** Incremental sets are written twice. An outdated set takes disk space for 7 days.
+A tester then found that each spool left a catalog row for a retention, so hourly sets of 3,000 scenarios filled the partner's catalog. A run
+of one chunk is complete when it arrives, and now takes a free mirror at once. If a rival displaces it before it is booked, the call fails
+and is repeated. Erasing spools early was the other way, but another command may still be reading one. The tests are
+`smallChangesLeaveNoRowsInThePartnersCatalog` and `setOfOneChunkIsKeptWhileACompleteRivalIsPublished`.
+
+**Cost.** Incremental runs of several chunks are written twice, and leave a row for a retention. An outdated set takes disk space for 7 days.
 
 **Test.** `SetOrderTest`, which applies four sets in all 24 orders.

@@ -20,6 +20,17 @@ past start from.
 
 **Test.** `TwoHistoriesTest`, `SetOrderTest.branchThatAnEarlierExportLackedIsSentWhole`.
 
-**Still open.** A tester found that a lost stamp which is older than the record, after 128 more plans or in a copy that release 0.2.0 made,
-is not refused. The mirror gets the whole state and is right, but loses its newer commits unasked.
-`TwoHistoriesTest.mirrorThatIsAheadIsStillRefusedAfterManyOtherPlans` is expected to fail.
+**Stamps older than the record.** A tester found that such a lost stamp, after 128 more plans or in a copy that release 0.2.0 made, was not
+refused: "not denied" was taken for safe. Now the mirror of a branch that the source has moves only from a stamp that is vouched for, which
+its pin normally does. The cost is a needless refusal, lifted by `--take-over`, for a partner that was forgotten or restored and whose stamp
+has left the record. Keeping every stamp would avoid that, but grows without end and does nothing for copies of 0.2.0. The test is
+`TwoHistoriesTest.mirrorThatIsAheadIsStillRefusedAfterManyOtherPlans`; the copy of 0.2.0 was run on real processes only.
+
+**Fork points after a revival.** A tester found that a whole export left the lost commits in a scenario's mirror. Its run started from the
+fork point, and the partner built it on the copy of that stamp that it had from before. An export no longer starts a run from a stamp that a
+revival may have changed. Such a fork's whole export then carries its parent's state as well. The test is
+`TwoHistoriesTest.wholeExportAfterARevivalLeavesNoLostCommitInAForksMirror`.
+
+**Still open.** If the lost branch was made after the copy, and its name is used again, a stamp older than the record is not refused. The
+source cannot tell it from a branch that it deleted, and refusing both would stop the ordinary reuse of names.
+`TwoHistoriesTest.mirrorOfALostBranchIsStillRefusedAfterManyOtherPlans` is expected to fail.

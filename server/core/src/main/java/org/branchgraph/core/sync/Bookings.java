@@ -55,8 +55,10 @@ final class Bookings {
 
   /**
    * Gives the run a layer if it can have one now, and else a spool; nothing if it is not wanted.
+   *
+   * @param whole the caller has all of it in hand, so it needs no spool unless it has a rival
    */
-  void admit(Arrival arrival) {
+  void admit(Arrival arrival, boolean whole) {
     arrival.mirror().ifPresent(caller::requireAdmittedBy);
     if (arrival.isWritable()) {
       return;
@@ -65,7 +67,9 @@ final class Bookings {
     if (verdict instanceof Verdict.Clash(String reason)) {
       throw INVALID_ARGUMENT.because(reason);
     }
-    boolean placed = !arrival.isPlaced() && place(arrival, verdict, false);
+    boolean free =
+        verdict instanceof Verdict.Extend(Copies.Held held) && held.copy().getWriter().isEmpty();
+    boolean placed = !arrival.isPlaced() && place(arrival, verdict, whole && free);
     if (verdict.isWanted() && !placed && arrival.delivery().getSpool() == 0) {
       int spool = freeLayers.get().next();
       update.put(Branch.newBuilder().setId(spool).setMirror(true));

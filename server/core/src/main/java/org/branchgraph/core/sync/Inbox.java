@@ -6,9 +6,12 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.Origins;
@@ -58,10 +61,18 @@ final class Inbox {
   ApplyResult apply(String origin, ApplyRequest request, Deadline deadline) {
     List<Parcel> parcels = open(origin, request);
     List<Run> runs = parcels.stream().map(each -> each.chunk().getRun()).distinct().toList();
+    Set<Run> whole =
+        parcels.stream()
+            .map(Parcel::chunk)
+            .filter(chunk -> Bounds.gaps(List.of(Span.of(chunk.getSpan()))).isEmpty())
+            .map(Chunk::getRun)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     book(
         runs.size(),
         deadline,
-        bookings -> runs.forEach(run -> bookings.admit(bookings.arrival(origin, run))));
+        bookings ->
+            runs.forEach(
+                run -> bookings.admit(bookings.arrival(origin, run), whole.contains(run))));
     CatalogView catalog = gateway.catalog().view();
     if (parcels.size() == 1) {
       Chunk only = parcels.getFirst().chunk();
@@ -77,6 +88,12 @@ final class Inbox {
             width,
             each -> store(Arrival.of(catalog, origin, each.chunk().getRun()), each, deadline)),
         deadline);
+    // A rival may take the layer before the chunk is booked, and the caller still has the file.
+    whole.stream()
+        .filter(run -> !run.getDirect())
+        .map(run -> Arrival.of(gateway.catalog().view(), origin, run))
+        .filter(arrival -> !arrival.missing().isEmpty())
+        .forEach(Inbox::requireUnneeded);
     ApplyResult.Builder result = ApplyResult.newBuilder();
     for (Parcel parcel : parcels) {
       Chunk chunk = parcel.chunk();

@@ -7,6 +7,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.api.RunStatus.State;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,50 @@ class SetOrderTest {
           assertThat(pair.apply(wednesday.subList(0, 1))).containsExactly(State.INCOMPLETE);
           assertThat(pair.apply(tuesday.chunks())).isEmpty();
           assertThat(pair.apply(wednesday.subList(1, wednesday.size()))).isEmpty();
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void smallChangesLeaveNoRowsInThePartnersCatalog() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          Pair.Export monday = pair.export(0, 0, "*");
+          pair.apply(monday.chunks());
+          Catalog catalog = pair.target.cluster.node(0).gateway().catalog();
+          long rows = catalog.view().branches().count();
+          pair.source.populate("wet", "t", 4);
+
+          assertThat(pair.apply(pair.export(monday.stamp(), 0, "*").chunks())).isEmpty();
+          pair.assertMirrored("main", "wet");
+          assertThat(catalog.view().branches()).hasSize((int) rows);
+        });
+  }
+
+  @Test
+  void setOfOneChunkIsKeptWhileACompleteRivalIsPublished() {
+    Pair.play(
+        20,
+        pair -> {
+          Pair.Export monday = pair.export(0, 0, "main");
+          pair.source.populate("main", "t", 4);
+          Pair.Export tuesday = pair.export(monday.stamp(), 4, "main");
+          pair.source.populate("main", "w", 4);
+          Pair.Export wednesday = pair.export(monday.stamp(), 0, "main");
+          pair.apply(monday.chunks());
+          pair.partner.apply(tuesday.chunks());
+
+          Promise<Done> rival =
+              pair.world.start(
+                  () -> {
+                    pair.world.sleep(pair.world.random().nextInt(8));
+                    pair.partner.settle(List.of());
+                  });
+          assertThat(pair.apply(wednesday.chunks())).isEmpty();
+          rival.await();
           pair.assertMirrored("main");
         });
   }
