@@ -162,6 +162,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [call-sticks-to-frozen-node](bug-call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [compressible-shard-without-room](bug-compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
 | [control-characters-printed-raw](bug-control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
 | [copies-without-room](bug-copies-without-room.md) | Copies without room filled the disk, or repeated for ever |
 | [copy-hides-markers-in-its-parent](bug-copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
@@ -181,6 +182,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [fork-without-root](bug-fork-without-root.md) | A fork from before the founding had no root |
 | [forked-child-hangs-on-transaction](bug-forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [former-holder-of-a-name](bug-former-holder-of-a-name.md) | A cut-off node gave a name's former holder to any client |
+| [founding-anew-unexplained](bug-founding-anew-unexplained.md) | Founding anew with the same certificates failed without the cause |
 | [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passes for a partition |
 | [gzip-rest-dropped](bug-gzip-rest-dropped.md) | Rows after a gzip member were dropped |
@@ -225,6 +227,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [missing-locale-garbles-arguments](bug-missing-locale-garbles-arguments.md) | With a locale that the machine lacks, arguments were garbled |
 | [moved-during-refill](bug-moved-during-refill.md) | A cluster that was moved during a refill never started |
 | [naive-pandas-timestamp](bug-naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
+| [notes-dir-under-up](bug-notes-dir-under-up.md) | `up` could not put the notes on another volume |
 | [old-command-restores-new-backup](bug-old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
 | [old-imports-from-mirrors](bug-old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](bug-old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
@@ -272,6 +275,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [staged-commit-in-part](bug-staged-commit-in-part.md) | A large delete or sweep was applied in part |
 | [stale-mirror](bug-stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
 | [stamps-ahead-of-the-clock](bug-stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
+| [stop-mark-in-emptied-folder](bug-stop-mark-in-emptied-folder.md) | A node that was stopped after its folder was emptied never started on it |
 | [store-made-anew](bug-store-made-anew.md) | A store without `CURRENT` was made anew and purged |
 | [streamed-forks-unreadable](bug-streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
 | [studies-after-restore](bug-studies-after-restore.md) | Partners' studies no longer merged home after a restore |

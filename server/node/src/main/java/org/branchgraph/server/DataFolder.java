@@ -60,8 +60,11 @@ final class DataFolder implements AutoCloseable {
   private static final Set<String> FORMATS_READ = Set.of("1", FORMAT);
   private static final String DESCRIPTION = "node.properties";
   private static final String SET_ASIDE = "set-aside-";
+  private static final String STOPPING = "stopping";
+
+  /** A node whose folder was replaced while it ran marks its stop in the new one. */
   private static final Set<String> PRESENT_BEFORE_FIRST_START =
-      Set.of("lock", "lost+found", DESCRIPTION + ".new");
+      Set.of("lock", "lost+found", DESCRIPTION + ".new", STOPPING);
 
   /** A process that was just killed holds its lock for a moment longer. */
   private static final int LOCK_TRIES = 20;
@@ -336,7 +339,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   private Path stoppingMark() {
-    return dir.resolve("stopping");
+    return dir.resolve(STOPPING);
   }
 
   private Path rebuiltStore() {

@@ -46,7 +46,8 @@ final class MachineNotes {
     boolean wasMember = Files.exists(membership);
     if (wasMember) {
       LOG.info(
-          "This node has been in a cluster, so it founds none. To start anew, delete {}",
+          "This node has been in a cluster, so it founds none. To start anew, stop it, delete {}"
+              + " and start it again",
           membership);
     }
     return !wasMember;

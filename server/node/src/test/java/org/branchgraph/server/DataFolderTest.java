@@ -70,6 +70,20 @@ class DataFolderTest {
     assertThat(dir.toFile().list()).containsExactly("thesis.txt");
   }
 
+  @Test
+  void takesAFolderThatWasEmptiedBeforeItsNodeStopped() throws IOException {
+    Path own = dir.resolve("node");
+    try (DataFolder folder = DataFolder.open(own, ADDRESS)) {
+      Files.move(own, dir.resolve("old-disk"));
+      Files.createDirectory(own);
+      folder.noteStopping();
+    }
+
+    DataFolder.open(own, ADDRESS).close();
+
+    assertThat(own.resolve("stopping")).doesNotExist();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"store/000009.sst", "log/0000000001.wal"})
   void halfOfTheDataIsDamage(String left) throws IOException {

@@ -202,6 +202,24 @@ class LocalClusterTest {
   }
 
   @Test
+  void keepsTheNotesWhereItIsTold(@TempDir Path notes) {
+    up("--port", port, "--nodes", 1, "--node-option=--notes-dir=" + notes);
+
+    assertThat(notes).isDirectoryContaining("glob:**/tally-*");
+    assertThat(dir.resolve("run/notes")).doesNotExist();
+  }
+
+  @Test
+  void takesNoMarkOfAStopForData() throws IOException {
+    up("--port", port, "--nodes", 1);
+    LocalNode only = LocalCluster.open(dir).node(0);
+    only.wipe();
+    Files.createFile(Files.createDirectories(only.dir()).resolve("stopping"));
+
+    assertThat(Cli.run("up", "--dir", dir).err()).contains("folder in", "is gone");
+  }
+
+  @Test
   void refusesBadOptionsBeforeWritingAnything() {
     assertThat(Cli.run("up", "--dir", dir, "--retention", "soon").err()).contains("like 10s");
     assertThat(Cli.run("up", "--dir", dir, "--replicas", 5).err()).contains("raise --nodes");

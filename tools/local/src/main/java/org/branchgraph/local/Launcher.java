@@ -93,7 +93,7 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
     arguments.add("--replicas=" + spec.replicas());
     arguments.add("--retention=" + spec.retention());
     arguments.add("--native-dir=" + layout.run().resolve("native"));
-    if (site == null) {
+    if (site == null && spec.nodeOptions().stream().noneMatch(o -> o.startsWith("--notes-dir"))) {
       // With all nodes in one folder, the notes should share its fate.
       arguments.add("--notes-dir=" + layout.run().resolve("notes"));
     }

@@ -211,14 +211,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private boolean anyNodeHasData() {
-    return nodes.stream().anyMatch(node -> !isEmpty(node.dir()));
+    return nodes.stream().anyMatch(LocalNode::hasData);
   }
 
   private void awaitServing(List<LocalNode> started, Readiness readiness) throws IOException {
     if (!Poll.until(START_TIME, () -> allRun(started) && readiness.serves())) {
       throw new IOException(
-          "the nodes run, but the cluster does not serve (%s); see the logs in %s"
-              .formatted(readiness.obstacle(), layout.logs()));
+          "the nodes run, but the cluster does not serve (%s); see the logs in %s%s"
+              .formatted(readiness.obstacle(), layout.logs(), foundingAdvice()));
     }
     Files.deleteIfExists(layout.founding());
     launcher().writeClientConfig();
@@ -230,6 +230,14 @@ public final class LocalCluster implements AutoCloseable {
           silent.removeIf(readiness::servesThrough);
           return allRun(started) && silent.isEmpty() && readiness.isHealthy(nodes.size());
         });
+  }
+
+  /** Only at a site do the notes outlive the cluster's folder. */
+  private String foundingAdvice() {
+    return spec.site() != null && Files.exists(layout.founding())
+        ? ". A node that has been in a cluster with these certificates founds no other. To start"
+            + " anew, run `down`, delete the member-* note that its log names, and run `up` again"
+        : "";
   }
 
   private static boolean allRun(List<LocalNode> started) {

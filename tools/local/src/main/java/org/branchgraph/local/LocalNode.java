@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 public final class LocalNode {
   private static final Duration STOP_TIME = Duration.ofSeconds(30);
   private static final int LOG_TAIL_BYTES = 2000;
+  private static final String STOPPING = "stopping";
 
   private final Layout layout;
   private final int index;
@@ -70,7 +71,13 @@ public final class LocalNode {
 
   /** Whether its process has been told to stop, and has not ended yet. */
   boolean isStopping() {
-    return Files.exists(dir().resolve("stopping")) && isRunning();
+    return Files.exists(dir().resolve(STOPPING)) && isRunning();
+  }
+
+  /** The mark of a stop is no data: it may have been made after the folder was emptied. */
+  boolean hasData() {
+    String[] names = dir().toFile().list((folder, name) -> !name.equals(STOPPING));
+    return names != null && names.length > 0;
   }
 
   /** Starts its process unless it has one, and does not wait for it to serve. */

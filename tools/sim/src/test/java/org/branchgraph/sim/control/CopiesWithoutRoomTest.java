@@ -21,6 +21,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CopiesWithoutRoomTest {
   private static final SimSpec SPEC =
@@ -44,6 +45,31 @@ class CopiesWithoutRoomTest {
           cluster.node(1).start();
 
           awaitSettled(cluster, status -> node(status, "n3").getReplicas() == 0);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a copy is spooled, and its room counted, without compression")
+  void aShardOfCompressiblePropsRefillsADiskThatHoldsItManyTimesOver() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          // 4.8 MB, which deflate to under 50 kB.
+          Map<String, Object> props = Map.of("series", "0.0,".repeat(100_000));
+          for (int i = 0; i < 12; i++) {
+            String id = "series" + i;
+            cluster.client().branch("main").write(tx -> tx.create(id, "T", props));
+          }
+          SimNode joiner = addJoiner(world, cluster);
+          joiner.host().folder().setUsableBytes(2_000_000);
+
+          beginMove(cluster, joiner);
+          world.sleep(8000);
+
+          assertThat(cluster.status().getProblemsList())
+              .noneMatch(problem -> problem.contains("no room"));
+          awaitSettled(cluster, status -> node(status, "n3").getReplicas() > 0);
         });
   }
 
