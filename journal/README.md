@@ -260,6 +260,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [returned-disk](bug-returned-disk.md) | A disk that came back was erased |
 | [reused-commit-id](bug-reused-commit-id.md) | The halves of two commits with one id were taken for one commit |
 | [reused-id-blocks-merges](bug-reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
+| [revive-reports-its-plan](bug-revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
 | [revived-only-copy](bug-revived-only-copy.md) | A revived shard passed for one with all its replicas |
 | [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row leaves its old link if the prop that named it is gone (open) |
 | [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |

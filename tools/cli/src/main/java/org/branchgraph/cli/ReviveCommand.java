@@ -1,7 +1,9 @@
 package org.branchgraph.cli;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Revival;
@@ -28,6 +30,8 @@ final class ReviveCommand extends ClientCommand {
       """
       Revived. Now run `check`, add nodes until `status` is healthy, and retire the lost ones.
       Start a lost node only on an empty folder: two old ones could outvote the revival for a while.""";
+  private static final String OVERTAKEN =
+      "it no longer lacks a majority. If this command brought it back, recent commits may be lost";
 
   @Parameters(
       paramLabel = "NODE",
@@ -43,19 +47,39 @@ final class ReviveCommand extends ClientCommand {
   @Override
   void run(Database db) {
     ReviveRequest.Builder request = ReviveRequest.newBuilder().addAllLost(lost);
-    RevivalList plan = db.call(ClusterGrpc.getReviveShardsMethod(), request.build());
-    List<Revival> revivals = plan.getRevivalsList();
-    boolean possible = revivals.stream().anyMatch(each -> each.getObstacle().isEmpty());
-    if (revivals.isEmpty()) {
+    RevivalList report = db.call(ClusterGrpc.getReviveShardsMethod(), request.build());
+    if (report.getRevivalsCount() == 0) {
       throw new Failure("no shard has lost its majority with these nodes; see `status`");
-    } else if (acceptLoss && possible) {
-      // Its reply may be a retry's, which no longer lists what the first try has revived.
-      db.call(ClusterGrpc.getReviveShardsMethod(), request.setAcceptLoss(true).build());
-      done = revivals.stream().allMatch(each -> each.getObstacle().isEmpty());
+    } else if (acceptLoss && anyPossible(report)) {
+      request.setAcceptLoss(true);
+      report = outcome(report, db.call(ClusterGrpc.getReviveShardsMethod(), request.build()));
+      done = report.getRevivalsList().stream().allMatch(each -> each.getObstacle().isEmpty());
     }
-    String lines = revivals.stream().map(ReviveCommand::line).collect(Collectors.joining("\n"));
+    String lines =
+        report.getRevivalsList().stream()
+            .map(ReviveCommand::line)
+            .collect(Collectors.joining("\n"));
     String advice = acceptLoss ? AFTERWARDS : WARNING;
-    output.result(ProtoJson.of(plan), possible ? lines + "\n\n" + advice : lines);
+    output.result(ProtoJson.of(report), anyPossible(report) ? lines + "\n\n" + advice : lines);
+  }
+
+  private static boolean anyPossible(RevivalList list) {
+    return list.getRevivalsList().stream().anyMatch(each -> each.getObstacle().isEmpty());
+  }
+
+  /**
+   * The node plans anew when it acts, so its reply counts. The plan fills in what the reply to a
+   * retry no longer lists, because the first try has revived it.
+   */
+  static RevivalList outcome(RevivalList plan, RevivalList reply) {
+    Map<Integer, Revival> byShard = new LinkedHashMap<>();
+    for (Revival each : plan.getRevivalsList()) {
+      byShard.put(
+          each.getShard(),
+          each.getObstacle().isEmpty() ? each : each.toBuilder().setObstacle(OVERTAKEN).build());
+    }
+    reply.getRevivalsList().forEach(each -> byShard.put(each.getShard(), each));
+    return RevivalList.newBuilder().addAllRevivals(byShard.values()).build();
   }
 
   @Override
