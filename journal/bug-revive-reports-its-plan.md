@@ -5,10 +5,10 @@ but the shard served again without 7 acknowledged entities, and the stamp up to 
 
 **Cause.** The command printed the plan of a first, dry call. The second call plans anew, and revives whatever it can by then.
 
-**Fix.** The command reports the second call's reply. The plan only fills in the shards that the reply to a retry no longer lists.
+**Fix.** The second call spares the shards that the plan could not revive, and the command reports its reply. The plan fills in the shards that the reply to a retry no longer lists.
 
-**What remains.** If that reply is also lost, a shard that was blocked in the plan is reported as one that may have lost recent commits, without a stamp.
+**What failed.** Reporting the reply alone. In one of three runs it no longer listed a shard that had been revived.
 
-**Cost.** None.
+**Cost.** A shard whose survivor comes up during the command takes a second run. The request has a new field.
 
-**Test.** `ReviveCommandTest`, which covers how the two answers are joined, and not the race.
+**Test.** `RevivalOfShardsTest.aSparedShardWaitsForTheNextRequest` and `ReviveCommandTest`. They cover the parts, and not the race.

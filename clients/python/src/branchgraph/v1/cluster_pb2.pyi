@@ -174,12 +174,14 @@ class RevivalList(_message.Message):
     def __init__(self, revivals: _Optional[_Iterable[_Union[Revival, _Mapping]]] = ...) -> None: ...
 
 class ReviveRequest(_message.Message):
-    __slots__ = ["accept_loss", "lost"]
+    __slots__ = ["accept_loss", "lost", "spared"]
     ACCEPT_LOSS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
+    SPARED_FIELD_NUMBER: _ClassVar[int]
     accept_loss: bool
     lost: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, lost: _Optional[_Iterable[str]] = ..., accept_loss: bool = ...) -> None: ...
+    spared: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, lost: _Optional[_Iterable[str]] = ..., accept_loss: bool = ..., spared: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ShardStatus(_message.Message):
     __slots__ = ["behind", "bytes", "change", "commits_per_second", "healthy", "id", "lag_millis", "leader", "reads_per_second", "replicas", "to"]

@@ -30,8 +30,6 @@ final class ReviveCommand extends ClientCommand {
       """
       Revived. Now run `check`, add nodes until `status` is healthy, and retire the lost ones.
       Start a lost node only on an empty folder: two old ones could outvote the revival for a while.""";
-  private static final String OVERTAKEN =
-      "it no longer lacks a majority. If this command brought it back, recent commits may be lost";
 
   @Parameters(
       paramLabel = "NODE",
@@ -51,6 +49,10 @@ final class ReviveCommand extends ClientCommand {
     if (report.getRevivalsCount() == 0) {
       throw new Failure("no shard has lost its majority with these nodes; see `status`");
     } else if (acceptLoss && anyPossible(report)) {
+      // Only what the plan names may go, since the reply to a retry may name nothing.
+      report.getRevivalsList().stream()
+          .filter(each -> !each.getObstacle().isEmpty())
+          .forEach(each -> request.addSpared(each.getShard()));
       request.setAcceptLoss(true);
       report = outcome(report, db.call(ClusterGrpc.getReviveShardsMethod(), request.build()));
       done = report.getRevivalsList().stream().allMatch(each -> each.getObstacle().isEmpty());
@@ -73,11 +75,7 @@ final class ReviveCommand extends ClientCommand {
    */
   static RevivalList outcome(RevivalList plan, RevivalList reply) {
     Map<Integer, Revival> byShard = new LinkedHashMap<>();
-    for (Revival each : plan.getRevivalsList()) {
-      byShard.put(
-          each.getShard(),
-          each.getObstacle().isEmpty() ? each : each.toBuilder().setObstacle(OVERTAKEN).build());
-    }
+    plan.getRevivalsList().forEach(each -> byShard.put(each.getShard(), each));
     reply.getRevivalsList().forEach(each -> byShard.put(each.getShard(), each));
     return RevivalList.newBuilder().addAllRevivals(byShard.values()).build();
   }

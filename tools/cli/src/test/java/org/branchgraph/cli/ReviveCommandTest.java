@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ReviveCommandTest {
   @Test
   void reportsWhatWasDoneWhereThePlanDiffered() {
-    RevivalList plan = list(blocked(1), revived(2, 20));
+    RevivalList plan = list(revived(1, 5), revived(2, 20));
     RevivalList reply = list(revived(1, 10), blocked(2), revived(3, 30));
 
     assertThat(ReviveCommand.outcome(plan, reply)).isEqualTo(reply);
@@ -20,10 +20,7 @@ class ReviveCommandTest {
   void hidesNoLossThatTheReplyToARetryLeavesOut() {
     RevivalList plan = list(revived(1, 10), blocked(2));
 
-    RevivalList outcome = ReviveCommand.outcome(plan, list());
-
-    assertThat(outcome.getRevivals(0)).isEqualTo(revived(1, 10));
-    assertThat(outcome.getRevivals(1).getObstacle()).contains("commits may be lost");
+    assertThat(ReviveCommand.outcome(plan, list(blocked(2)))).isEqualTo(plan);
   }
 
   private static Revival revived(int shard, long kept) {

@@ -102,7 +102,21 @@ final class Reviver {
                         >= group.row.getMembersCount())
             .toList();
     return Parallel.map(
-        lane, stopped, GROUPS_AT_ONCE, group -> examine(census, group, isGone, deadline));
+        lane,
+        stopped,
+        GROUPS_AT_ONCE,
+        group -> unlessSpared(examine(census, group, isGone, deadline), request));
+  }
+
+  private static Case unlessSpared(Case found, ReviveRequest request) {
+    if (found.survivor() == null || !request.getSparedList().contains(found.group().id())) {
+      return found;
+    }
+    Revival.Builder revival =
+        found.revival().toBuilder()
+            .clearSurvivor()
+            .setObstacle("its replica answered too late; run the command again");
+    return new Case(found.group(), null, revival.build());
   }
 
   private Case examine(

@@ -194,6 +194,36 @@ class RevivalOfShardsTest {
   }
 
   @Test
+  void aSparedShardWaitsForTheNextRequest() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
+          SimNode[] left = {cluster.node(0)};
+          List<SimNode> lost = cluster.nodes().subList(1, 3);
+          world.sleep(2000);
+          lost.forEach(SimNode::crash);
+          world.sleep(5000);
+          ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(true);
+          lost.forEach(node -> request.addLost(node.name()));
+
+          var reply =
+              cluster
+                  .client(left)
+                  .call(ClusterGrpc.getReviveShardsMethod(), request.addSpared(1).build());
+          world.sleep(15_000);
+
+          assertThat(reply.getRevivalsList())
+              .filteredOn(revival -> !revival.getObstacle().isEmpty())
+              .extracting(Revival::getShard)
+              .containsExactly(1);
+          assertThat(revive(cluster, left, lost, true))
+              .singleElement()
+              .matches(revival -> revival.getShard() == 1 && revival.getObstacle().isEmpty());
+        });
+  }
+
+  @Test
   void aRevivedShardIsNotHealthyAndIsTheOnlyCopyUntilItHasItsReplicasBack() {
     Seeds.run(
         2,
