@@ -327,9 +327,9 @@ final class Plan {
         node.toBuilder().setSlow(slow));
   }
 
-  /** A step that rests on nothing. */
-  void note(String description, Consumer<Catalog.Update> action) {
-    steps.add(new Step(description, view -> true, action));
+  /** A step that concerns no group. */
+  void note(String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {
+    steps.add(new Step(description, holds, action));
   }
 
   private void rewrite(NodeRow node, String description, NodeRow.Builder next) {

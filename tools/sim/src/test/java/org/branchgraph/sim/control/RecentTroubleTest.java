@@ -45,7 +45,7 @@ class RecentTroubleTest {
   @Test
   void namesANodeThatWasLostForADay() {
     Seeds.run(
-        3,
+        20,
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
           assertThat(cluster.status().getRecentList()).isEmpty();
