@@ -38,6 +38,10 @@ final class Doubts {
     return doubted.contains(group);
   }
 
+  boolean isEmpty() {
+    return doubted.isEmpty();
+  }
+
   void clear(int group) {
     doubted.remove(group);
   }

@@ -142,7 +142,12 @@ public final class RaftReplication implements Replication, Closeable {
 
   @Override
   public List<Integer> doubted() {
-    return members.keySet().stream().filter(host.doubts()::include).sorted().toList();
+    // Until the seal is renewed, a restart would bring back the doubt about every member.
+    boolean renewing = host.doubts().isEmpty() && host.wal().seal().isBroken();
+    return members.keySet().stream()
+        .filter(group -> renewing || host.doubts().include(group))
+        .sorted()
+        .toList();
   }
 
   @Override

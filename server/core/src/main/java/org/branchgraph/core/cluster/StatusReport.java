@@ -59,8 +59,10 @@ final class StatusReport {
         .ifPresent(
             stamp -> status.setSyncSentAgoMillis(Math.max(0, now - stamp) / Stamps.MILLISECOND));
     List<ShardStatus> shards = status.getShardsList();
+    // Until a folder is cleared, a fault of another node is a second one.
+    boolean doubted = reports().values().stream().anyMatch(each -> each.getDoubtedCount() > 0);
     return status
-        .setHealthy(shards.stream().allMatch(ShardStatus::getHealthy))
+        .setHealthy(!doubted && shards.stream().allMatch(ShardStatus::getHealthy))
         .setClusterId(Roster.clusterId(census.view))
         .setReplicas(census.rules.getReplicas())
         .setRetentionMillis(census.rules.getRetentionMillis())

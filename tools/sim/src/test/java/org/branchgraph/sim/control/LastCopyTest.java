@@ -46,6 +46,27 @@ class LastCopyTest {
   }
 
   @Test
+  void aRestoredFolderIsTrustedAgainOnceTheClusterIsHealthy() {
+    Seeds.run(
+        10,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(3));
+          Runnable restoreSecond = cluster.node(1).host().backUp();
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.node(0).host().backUp().run();
+          world.sleep(world.random().nextLong(1000));
+          cluster.nodes().forEach(SimNode::start);
+          world.await("health", 30_000, () -> cluster.problems().isEmpty());
+
+          cluster.nodes().forEach(SimNode::crash);
+          restoreSecond.run();
+          cluster.nodes().forEach(SimNode::start);
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
   void aDiskThatComesBackMakesAMajorityWhileItsRefillIsUnderWay() {
     Seeds.run(
         10,
