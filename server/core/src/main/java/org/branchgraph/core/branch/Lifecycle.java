@@ -23,8 +23,10 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Absences;
+import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -238,8 +240,16 @@ public record Lifecycle(Gateway gateway) {
     LayerState news = state.toBuilder().setWritersChangedIn(version).build();
     List<Promise<Done>> replicas = new ArrayList<>();
     for (ReplicaStatus leader : LayerStates.tell(gateway.router(), news, deadline)) {
-      for (String node : gateway.router().members(leader.getShard().getId())) {
-        replicas.add(gateway.lane().start(() -> awaitReplica(node, leader, deadline)));
+      CatalogView map = gateway.catalog().view();
+      Shard shard = map.shard(leader.getShard().getId());
+      if (shard != null) {
+        for (String node : Changes.hosts(map, shard)) {
+          replicas.add(gateway.lane().start(() -> awaitReplica(node, leader, deadline)));
+        }
+        Deadline former = leaseFrom(Math.min(leader.getClock(), shard.getVacatedAt()));
+        if (!former.passed()) {
+          replicas.add(gateway.lane().start(() -> awaitFormerReplicas(former, deadline)));
+        }
       }
     }
     Promise.awaitAll(replicas);
@@ -252,9 +262,7 @@ public record Lifecycle(Gateway gateway) {
         gateway.rpc().reaches(node)
             ? Long.MAX_VALUE
             : Absences.since(gateway.catalog().view(), node);
-    long heard = Math.min(leader.getClock(), silent);
-    long millis = (heard + Liveness.LEASE - gateway.clock().now()) / Stamps.MILLISECOND;
-    Deadline lease = gateway.lane().deadline(Math.max(0, millis + CLOCK_ERROR_MILLIS));
+    Deadline lease = leaseFrom(Math.min(leader.getClock(), silent));
     int shard = leader.getShard().getId();
     StatusRequest request = StatusRequest.getDefaultInstance();
     for (int tries = 0; !lease.passed(); tries++) {
@@ -266,5 +274,16 @@ public record Lifecycle(Gateway gateway) {
       }
       deadline.backOff(tries, UNAVAILABLE.because("a replica on " + node + " is behind"));
     }
+  }
+
+  private static void awaitFormerReplicas(Deadline lease, Deadline deadline) {
+    for (int tries = 0; !lease.passed(); tries++) {
+      deadline.backOff(tries, UNAVAILABLE.because("a replica that has left may still serve reads"));
+    }
+  }
+
+  private Deadline leaseFrom(long heard) {
+    long millis = (heard + Liveness.LEASE - gateway.clock().now()) / Stamps.MILLISECOND;
+    return gateway.lane().deadline(Math.max(0, millis + CLOCK_ERROR_MILLIS));
   }
 }

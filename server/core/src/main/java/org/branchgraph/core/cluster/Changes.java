@@ -129,6 +129,8 @@ public final class Changes {
       Member joined = change.getJoining();
       Shard.Builder next = group.toBuilder();
       Groups.put(update, place < 0 ? next.addMembers(joined) : next.setMembers(place, joined));
+    } else {
+      Groups.put(update, group.toBuilder().setVacatedAt(now));
     }
     if (change.hasJoining() && change.hasLeaving()) {
       put(update, change.toBuilder().clearJoining());
@@ -154,6 +156,14 @@ public final class Changes {
       members.add(change.getLeaving());
     }
     return members;
+  }
+
+  /** The nodes of the shard's running members. */
+  public static List<String> hosts(CatalogView view, Shard shard) {
+    return running(shard, of(view, shard.getId())).stream()
+        .map(Member::getNode)
+        .distinct()
+        .toList();
   }
 
   private static void put(Catalog.Update update, Change.Builder change) {

@@ -1,9 +1,15 @@
 package org.branchgraph.sim.control;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -12,6 +18,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /** Once a deletion has returned, no node that is connected takes the branch for alive. */
@@ -99,6 +106,49 @@ class DeletedNamesTest {
           assertThat(client.branch("study").name()).isEqualTo("study");
           Checks.assertRefused(ErrorCode.UNAVAILABLE, client::branches);
         });
+  }
+
+  @Test
+  void aReplicaThatIsJoiningDoesNotVouchForADeletedBranch() {
+    Seeds.run(4, world -> deleteDuringMove(world, true));
+  }
+
+  @Test
+  void aReplicaThatHasJustLeftDoesNotVouchForADeletedBranch() {
+    Seeds.run(4, world -> deleteDuringMove(world, false));
+  }
+
+  private static void deleteDuringMove(World world, boolean cutsOffJoiner) {
+    SimCluster cluster = SimCluster.start(world, SimSpec.of(NODES).withLanes(1));
+    SimBranch fork = cluster.client().branch("main").fork("study");
+    for (int i = 0; i < 20; i++) {
+      fork.write(tx -> tx.set(Keys.ROOT, Map.of("level", 1)));
+      world.sleep(50);
+    }
+    ShardStatus shard = cluster.shardOf(fork, Keys.ROOT);
+    List<SimNode> idle = new ArrayList<>(cluster.nodes());
+    idle.removeAll(List.of(cluster.leaderOf(0), cluster.leaderOf(shard.getId())));
+    Map<Boolean, List<SimNode>> holding =
+        idle.stream()
+            .collect(partitioningBy(node -> shard.getReplicasList().contains(node.name())));
+    SimNode leaver = holding.get(true).getFirst();
+    SimNode joiner = holding.get(false).getFirst();
+    SimNode away = cutsOffJoiner ? joiner : leaver;
+    SimClient owner = cluster.client(cluster.leaderOf(0)).withTimeout(30_000);
+    SimClient reader = cluster.client(away).withTimeout(400);
+    reader.branch("study");
+
+    MoveRequest.Builder move = MoveRequest.newBuilder().setShard(shard.getId());
+    move.setFrom(leaver.name()).setTo(joiner.name());
+    world.start(() -> owner.call(ClusterGrpc.getMoveReplicaMethod(), move.build()));
+    while (!cluster.replication().hasLearnerOn(joiner.address())) {
+      world.sleep(1);
+    }
+    cluster.isolate(List.of(away));
+    world.sleep(cutsOffJoiner ? 100 : 950);
+    owner.deleteBranch("study");
+
+    assertThat(reader.branch("study").info().getUnconfirmed()).isTrue();
   }
 
   private static SimNode other(SimCluster cluster, SimNode node) {
