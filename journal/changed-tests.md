@@ -295,3 +295,10 @@ It found four weakened, which another model then mended in cbe47f1, and it read 
 | † `test_inherited.py`, `test_faults.py`, `TransportTest`, `ComebackTest`, `TestNode`, `LateCopies`, `Stage`, and messages in the harnesses and the benchmark | As strict | Names, signatures, helpers that moved, and formats that no longer depend on the locale. |
 
 The other files only gain tests or helpers. No count of seeds was lowered, and only new tests are marked as expected to fail.
+
+## Fresh seeds
+
+| Test | Change |
+| --- | --- |
+| `RowCacheTest.anEntityThatAForkNeverWrote…` | It counted what a cache saves also on [seeds whose caches hold nearly nothing](fresh-seeds.md). It now gets ample caches, and runs three seeds in place of one. Its limit is the same. |
+| `RecentTroubleTest.namesANodeThatWasLostForADay` | Runs 20 seeds in place of 3. |

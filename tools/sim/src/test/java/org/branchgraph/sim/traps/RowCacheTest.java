@@ -16,7 +16,7 @@ class RowCacheTest {
 
   @Test
   void anEntityThatAForkNeverWroteIsAnsweredWithoutTheStore() {
-    Stage.playOnce(
+    Stage.playWithAmpleCaches(
         stage -> {
           SimBranch fork = stage.main.fork("scenario");
           for (int first = 0; first < 3 * ENTITIES; first += PER_COMMIT) {

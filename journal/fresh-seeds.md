@@ -1,0 +1,25 @@
+# Fresh seeds after the fixes
+
+Many fixes to the core had met only on the usual seeds, so a model ran fresh ones on e5d53eb.
+
+| Test | Seeds | Failed |
+| --- | --- | --- |
+| `CampaignTest.promisesHoldUnderFaults` | 400 from 1064900, and 1,200 from 1070000 | 2 |
+| The five other campaigns | 40 each, from 1065400 | 0 |
+| `RightsTest` | 60 from 1066000, and 500 from 1073000 | 0 |
+| `MergeTwinsTest`, `RoundTripTest`, `ModelTest`, `SimReplicationTest` | 60 for each test, from 1066000 | 0 |
+| `traps/`, without the classes that are about size or overload | 24 for each test, from 1067000 | 7, in two tests |
+| Most of `control/`, `collector/` and `log/`, `LivenessTest`, `LateCopiesTest` | 8 for each test, from 1068000 | 5, in two tests |
+
+They showed three bugs, which are fixed: a [replica on the move](bug-moving-replica-vouches-for-deleted-branch.md) that vouched for a deleted branch,
+[health before the seal was renewed](bug-healthy-before-the-seal-is-renewed.md), and an [absence that was recorded again](bug-absence-rewritten-after-a-restart.md).
+
+`RowCacheTest.anEntityThatAForkNeverWroteIsAnsweredWithoutTheStore` failed on six seeds, all even. Those give the nodes caches that evict all the time, where a filter cannot save what the test counts. It now asks for ample caches.
+
+These still fail on those seeds. No answer is wrong in any of them.
+
+| Test | Seed | What happens |
+| --- | --- | --- |
+| `RestTest.aFrozenLeaderIsReplacedAsSoonAsAnAwakeOne` | 1067017, and 8 of seeds 1 to 600 | The followers' timers are a tick or two apart, so the vote is split (1067017) or the first pre-vote is refused (54). The test's 1,050 ms leave no room for a second try. The longest of the 600 took 1,122 ms. |
+| `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | 1068002 | Nothing was split. The lead moved at about the time of the test's 50 look-ups, which seem to have counted both leaders. |
+| The same | 1068003 | A hot branch on six nodes was not split within 45 s. Not traced. |
