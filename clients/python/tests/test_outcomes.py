@@ -16,7 +16,7 @@ from cluster import eventually
 from branchgraph import Branch, OutcomeUnknown, Transaction, _branch, _conversation, connect
 from branchgraph._errors import NodeLost
 from branchgraph._nodes import Attempts
-from branchgraph._session import Session
+from branchgraph._session import STAYS, Session, Waiter
 from branchgraph.v1 import branches_pb2, graph_pb2
 from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Request, Requests
 
@@ -130,6 +130,24 @@ def test_a_commit_is_resolved_after_its_database_was_closed(nodes: list[Scripted
     main._nodes.close()
     nodes[0].script = lambda request: committed(5)
     assert unknown.value.resolve() == 5
+
+
+def test_run_repeats_a_transaction_that_a_sweep_has_outrun(nodes: list[Scripted]) -> None:
+    replies = [Reply(snapshot=7), problem(graph_pb2.EXPIRED)]
+    nodes[0].script = lambda request: replies.pop()
+    assert main_of(nodes[0]).run(lambda tx: tx.snapshot, "weak") == 7
+
+
+def test_a_large_request_is_waited_for_although_an_earlier_one_was_answered(
+    nodes: list[Scripted],
+) -> None:
+    main = main_of(*nodes)
+    session = main._nodes.choose(nodes[0].address, []).session()
+    session.await_greeting(time.monotonic() + 60, STAYS)
+    session._waiters[0] = Waiter(0, 1 << 20)
+    session.ask(Request(), time.monotonic() + 60, STAYS)
+    session._pinged_at = time.monotonic() - 59
+    assert session._may_be_slow()
 
 
 def test_a_long_computation_does_not_keep_run_from_leaving_a_lost_node(

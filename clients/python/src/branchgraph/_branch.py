@@ -9,7 +9,7 @@ from typing import Any, Literal, Protocol, TypeVar
 from branchgraph import _bulk, _changes, _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
-from branchgraph._errors import Conflict, NodeLost, Unimplemented
+from branchgraph._errors import Conflict, Expired, NodeLost, Unimplemented
 from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import backoff
 from branchgraph._transaction import Transaction
@@ -26,6 +26,7 @@ When = int | str | datetime
 
 _RETRIES_MAX = 1000
 _LOST_NODES_MAX = 3
+_EXPIRIES_MAX = 3
 _IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain nothing by waiting.
 
 
@@ -84,11 +85,11 @@ class Branch:
     def run(self, work: Callable[[Transaction], T], isolation: Isolation = "strong") -> T:
         """Runs a function in a transaction, commits, and returns the function's result.
 
-        After a conflict, or the loss of the node before the commit, the function runs again, so it
-        should have no other effects.
+        After a conflict, an expiry, or the loss of the node before the commit, the function runs
+        again, so it should have no other effects.
         """
         begin = self._begin(isolation)
-        lost_nodes = itertools.count(1)
+        lost_nodes, expiries = itertools.count(1), itertools.count(1)
         while True:
             transaction = self._transaction(begin, rerunnable=True)
             try:
@@ -98,6 +99,9 @@ class Branch:
             except Conflict:
                 begin.retries += 1
                 if begin.retries > _RETRIES_MAX:
+                    raise
+            except Expired:  # As when a sweep has outrun it.
+                if next(expiries) > _EXPIRIES_MAX:
                     raise
             except NodeLost:
                 # A node that died is worth another run; a cluster that used up the time is not.

@@ -83,10 +83,11 @@ _Outgoing = tuple[bytes, bool]
 class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("number", "ready", "reply")
+    __slots__ = ("number", "ready", "reply", "size")
 
-    def __init__(self, number: int) -> None:
+    def __init__(self, number: int, size: int = 0) -> None:
         self.number = number
+        self.size = size
         self.reply: Reply | None = None
         self.ready = threading.Lock()
         self.ready.acquire()
@@ -118,7 +119,6 @@ class Session:
         self._cut_off = False
         self._cluster = cluster
         self._heard_at = self.opened_at
-        self._unheard_bytes = 0
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
         self._lane = lane
         self._second_line: Session | None = None
@@ -162,9 +162,8 @@ class Session:
         # The node gets less time than the client, so that its answer arrives.
         request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
         batch = _batch_of(request)
-        self._waiters[number] = waiter = Waiter(number)
+        self._waiters[number] = waiter = Waiter(number, len(batch))
         if self.end is None:
-            self._unheard_bytes += len(batch)
             self._outbox.put((batch, caller.is_hurried()))
         return waiter
 
@@ -267,7 +266,8 @@ class Session:
     def _may_be_slow(self) -> bool:
         """Otherwise this connection alone may have died, as when a firewall has forgotten it."""
         limit = _REPLY_SHARE * self._cluster.config.timeout
-        return self._unheard_bytes > _LARGE_BYTES or self._silence() < limit
+        unanswered = sum(waiter.size for waiter in list(self._waiters.values()))
+        return unanswered > _LARGE_BYTES or self._silence() < limit
 
     def _open_second_line(self) -> "Session":
         with self._second_line_lock:
@@ -350,7 +350,6 @@ class Session:
 
     def _receive(self, replies: Replies) -> None:
         self._heard_at = monotonic()
-        self._unheard_bytes = 0
         self._pinged_at = None
         self.cluster_now = max(self.cluster_now, replies.now)
         self._clock_offset = replies.now - int(self._heard_at * _STAMPS_PER_SECOND)

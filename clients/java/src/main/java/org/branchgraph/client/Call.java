@@ -26,6 +26,9 @@ abstract class Call {
   /** Whether the node may have received the request. */
   boolean sent;
 
+  /** Its size, once it is sent. */
+  int bytes;
+
   Call(Request.Builder request, long deadline, int patience) {
     this.request = request;
     this.deadline = deadline;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Runner {
   private static final int RETRIES_MAX = 1000;
   private static final int LOST_NODES_MAX = 3;
+  private static final int EXPIRIES_MAX = 3;
 
   /** The node queues retries fairly, so the first ones gain nothing by waiting. */
   private static final int IMMEDIATE_RETRIES = 4;
@@ -18,6 +19,7 @@ final class Runner {
   private final long timeoutNanos;
   private int retries;
   private int lostNodes;
+  private int expiries;
 
   Runner(IntFunction<Transaction> begin, long timeoutNanos) {
     this.begin = begin;
@@ -65,6 +67,9 @@ final class Runner {
     if (error instanceof NodeLostException) {
       long waited = System.nanoTime() - transaction.calledAt();
       return waited < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;
+    }
+    if (error instanceof ExpiredException) {
+      return ++expiries <= EXPIRIES_MAX; // As when a sweep has outrun it.
     }
     return error instanceof ConflictException && ++retries <= RETRIES_MAX;
   }

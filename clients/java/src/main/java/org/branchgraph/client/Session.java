@@ -81,7 +81,6 @@ final class Session extends ClientCall.Listener<Answers> {
   private boolean pinged = true; // The greeting is awaited like the answer to a ping.
   private long heardAt;
   private long wroteAt;
-  private long unheardBytes;
   private long heardNow;
   private long clusterNow;
   private long lastId;
@@ -224,6 +223,7 @@ final class Session extends ClientCall.Listener<Answers> {
         loop.count(1);
       }
       call.sent = true;
+      call.bytes = request.getSerializedSize();
       bytes += request.getSerializedSize();
       batch.addRequests(request).setPatient(batch.getPatient() && !call.hurried);
     }
@@ -235,9 +235,7 @@ final class Session extends ClientCall.Listener<Answers> {
     if (greeted) {
       batch.setNow(heardNow + NANOSECONDS.toMillis(wroteAt - heardAt) * STAMPS_PER_MILLI);
     }
-    Requests message = batch.build();
-    unheardBytes += message.getSerializedSize();
-    stream.sendMessage(message);
+    stream.sendMessage(batch.build());
   }
 
   @Override
@@ -265,7 +263,6 @@ final class Session extends ClientCall.Listener<Answers> {
     pinged = false;
     unansweredTicks = 0;
     frozenTicks = 0;
-    unheardBytes = 0;
     clusterNow = Math.max(clusterNow, answers.now);
     draining |= answers.draining;
     cutOff = answers.cutOff;
@@ -337,7 +334,8 @@ final class Session extends ClientCall.Listener<Answers> {
 
   /** Otherwise this connection alone may have died, as when a firewall has forgotten it. */
   private boolean mayBeSlow() {
-    return unheardBytes > LARGE_BYTES || unansweredTicks * TICK < REPLY_SHARE * node.timeoutNanos();
+    return unansweredTicks * TICK < REPLY_SHARE * node.timeoutNanos()
+        || awaited.values().stream().mapToLong(call -> call.bytes).sum() > LARGE_BYTES;
   }
 
   private void ping() {

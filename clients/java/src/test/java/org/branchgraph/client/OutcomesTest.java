@@ -92,6 +92,17 @@ class OutcomesTest {
   }
 
   @Test
+  void runRepeatsATransactionThatASweepHasOutrun() {
+    first.script =
+        request -> first.received.size() == 1 ? problem(ErrorCode.EXPIRED) : readOrCommit(request);
+    Branch main = connect(Duration.ofMinutes(1), first.address());
+
+    boolean missing = main.run(Isolation.WEAK, tx -> tx.get("a").isEmpty());
+
+    assertThat(missing).isTrue();
+  }
+
+  @Test
   void aLongComputationDoesNotKeepRunFromLeavingALostNode() {
     Duration timeout = Duration.ofSeconds(20);
     first.script =

@@ -114,8 +114,7 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
         && rows().getFirst().cells().stream().allMatch(RDB_FORMAT.asMatchPredicate())
         && (dialect.skipped() > 0
             ? !rows().stream()
-                .skip(1)
-                .limit(1)
+                .filter(row -> !row.cells().equals(rows().getFirst().cells()))
                 .anyMatch(row -> row.cells().stream().allMatch(RDB_FORMAT.asMatchPredicate()))
             : !hasLikeBelow(RDB_FORMAT.asMatchPredicate()));
   }

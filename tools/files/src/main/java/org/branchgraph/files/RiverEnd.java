@@ -60,7 +60,7 @@ final class RiverEnd {
     if (!namedBefore.contains(canonical(farEnd(link)))
         || !staging.mayBeOfRiver(link, sheet, reach)
         || !(keysBefore.isEmpty()
-            ? staging.isImported(link)
+            ? staging.isImported(link) || hasFormerKey(link)
             : keysBefore.contains(canonical(link.key())))) {
       return false;
     }
@@ -102,13 +102,25 @@ final class RiverEnd {
   /** Whether the table made this link too, beside the one that a row still has. */
   private boolean isChannel(Link link, List<Link> listed) {
     return types(listed).contains(link.type())
-        && (!keysBefore.isEmpty() || link.props().keySet().stream().anyMatch(sheet.links::covers));
+        && staging.options.existing != Existing.ADD
+        && (!keysBefore.isEmpty() || hasJustLinkColumns(link));
+  }
+
+  private boolean hasJustLinkColumns(Link link) {
+    return !link.props().isEmpty() && link.props().keySet().stream().allMatch(sheet.links::covers);
+  }
+
+  /** The table may have had a column of keys then, which it lacks now. */
+  private boolean hasFormerKey(Link link) {
+    return ids(reach.props().get("key")).contains(canonical(link.key()));
   }
 
   private List<Link> ownAmong(Set<Link> links, List<Link> rows, Fact row) {
     Set<String> keys = rows.stream().map(Link::key).collect(Collectors.toSet());
     if (links.stream().anyMatch(link -> !link.key().isEmpty() && keys.contains(link.key()))) {
-      return links.stream().filter(link -> keys.contains(link.key())).toList();
+      return links.stream()
+          .filter(link -> keys.contains(link.key()) || hasJustLinkColumns(link))
+          .toList();
     }
     boolean parallels = !sheet.links.columns.isEmpty();
     List<Link> possible =

@@ -56,6 +56,8 @@ class EveryRowTest {
   void aFirstRowIsNoFormatRowIfOthersLookLikeIt() throws IOException {
     load("id\tnext\n1N\t2N\n2N\tsea\n");
     assertThat(graph.entities).containsOnlyKeys("1N", "2N");
+    load("# Sections\nid\tnext\n3N\t2S\n2S\tsea\n4N\t2S\n");
+    assertThat(graph.entities).containsKey("3N");
   }
 
   @ParameterizedTest

@@ -223,6 +223,23 @@ class OtherLinksTest {
   }
 
   @Test
+  void aKeyedChannelGoesWhileItsSiblingMoves() throws IOException {
+    options.linkColumns = List.of("key", "km");
+    river("id,to,key,km\na,b,left,1\na,b,right,2\n");
+    river("id,to,key,km\na,c,right,2\n");
+
+    assertThat(links()).containsExactly("a link c right");
+  }
+
+  @Test
+  void aCorrectionWithoutTheColumnOfKeysMovesTheLink() throws IOException {
+    river("id,to,key\na,b,k\n");
+    river("id,to\na,c\n");
+
+    assertThat(links()).containsExactly("a link c 0");
+  }
+
+  @Test
   void aReachBetweenJunctionsMovesTheLinkWithItsKey() throws IOException {
     for (String end : List.of("b", "c")) {
       options.entities =
@@ -237,10 +254,10 @@ class OtherLinksTest {
   void aRiverLosesOneOfTwoChannelsToTheSameReach() throws IOException {
     options.linkColumns = List.of("q");
     river("id,to,q\na,b,1\na,b,2\n");
-    graph.link(new Link("a", "link", "b", "0-2", Map.of("width", 3L)));
+    graph.link(new Link("a", "link", "b", "0-2", Map.of("q", 7L, "width", 3L)));
     river("id,to,q\na,b,2\n");
 
-    assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=2}", "a>b:0-2{width=3}");
+    assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=2}", "a>b:0-2{q=7, width=3}");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -83,15 +84,24 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** A client that has shut its side still gets its answers. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      arrivals.add(new End());
+    }
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     lobby.leave(channel);
     arrivals.add(new End());
   }
 
+  /** Asking to read fails once the input is shut, but what has arrived is still to be answered. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable broken) {
-    context.close();
+    arrivals.add(new End());
   }
 
   private void serve() {

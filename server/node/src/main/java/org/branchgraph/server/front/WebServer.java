@@ -89,6 +89,7 @@ public final class WebServer implements AutoCloseable {
             .group(loop)
             .channel(EpollServerSocketChannel.class)
             .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(new Acceptor())
             .bind(address)
             .awaitUninterruptibly();

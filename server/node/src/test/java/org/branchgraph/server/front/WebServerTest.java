@@ -67,6 +67,15 @@ class WebServerTest {
   }
 
   @Test
+  void answersAClientThatHasShutItsSide() throws IOException {
+    for (int i = 0; i < 500; i++) {
+      Socket socket = send("GET /health HTTP/1.1\r\n\r\n");
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("serving\n");
+    }
+  }
+
+  @Test
   void closesAConnectionThatSendsNoHttp() throws IOException {
     assertThat(ask("hello there\r\n\r\n")).isEmpty();
     assertThat(ask(HEALTH)).startsWith("HTTP/1.1 200");

@@ -344,7 +344,6 @@ class MergeTest {
         .isEmpty();
   }
 
-  /** Every type, prop, content and link, by name. */
   /** On paths that both graphs have. */
   private static List<Arc> linksLeadingTo(String id, Graph winner, Graph merged) {
     Graph shared = winner.copy();
@@ -356,6 +355,7 @@ class MergeTest {
         .toList();
   }
 
+  /** Every type, prop, content and link, by name. */
   private static Map<String, Object> facts(Graph graph) {
     Map<String, Object> facts = new TreeMap<>();
     graph.links().forEach((arc, props) -> facts.put("link " + arc, props));

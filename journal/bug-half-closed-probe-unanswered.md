@@ -1,0 +1,13 @@
+# A probe that shut its side got no answer from `/health`
+
+**Found by** a model, testing independently, after the HTTP port had moved to Netty.
+
+**How it showed.** `nc -N` and `socat` got no bytes.
+
+**Cause.** Netty closes a channel at the end of its input, unless it is told not to.
+
+**Fix.** The end of the input now waits in line behind the requests.
+
+**Cost.** None.
+
+**Test.** `WebServerTest.answersAClientThatHasShutItsSide`.
