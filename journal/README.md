@@ -161,6 +161,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [busy-interpreter](bug-busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [call-sticks-to-frozen-node](bug-call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
+| [chain-across-revival](bug-chain-across-revival.md) | Backups from both sides of a revival did not restore together |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [compressible-shard-without-room](bug-compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
 | [control-characters-printed-raw](bug-control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
@@ -175,6 +176,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [deleted-wide-fork-read](bug-deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [deposed-leader-refuses](bug-deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
 | [digest-uses-first-tag](bug-digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
+| [dry-run-lists-what-is-gone](bug-dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](bug-folder-parts-skipped.md) | Parts of a folder were skipped silently |
@@ -186,6 +188,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passes for a partition |
 | [gzip-rest-dropped](bug-gzip-rest-dropped.md) | Rows after a gzip member were dropped |
+| [half-closed-probe-unanswered](bug-half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
 | [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
 | [handle-dead-after-undelete](bug-handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |
 | [history-of-large-prop](bug-history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
@@ -266,6 +269,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [rolled-back-volume](bug-rolled-back-volume.md) | A volume that was rolled back elected a log without acknowledged commits |
 | [run-counts-computing-as-waiting](bug-run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
+| [run-does-not-repeat-outrun-read](bug-run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
 | [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
 | [segment-for-each-start](bug-segment-for-each-start.md) | Each short life left a segment behind |
 | [sets-depend-on-order](bug-sets-depend-on-order.md) | Sync files gave different results in different orders |
