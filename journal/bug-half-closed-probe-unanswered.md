@@ -6,8 +6,10 @@
 
 **Cause.** Netty closes a channel at the end of its input, unless it is told not to.
 
-**Fix.** The end of the input now waits in line behind the requests.
+**Fix.** The end of the input now waits in line behind the requests, and the port uses the NIO transport.
 
 **Cost.** None.
+
+**Tried, or weighed and dropped.** With the epoll transport, the response was still lost: `epoll_ctl` failed on the half-closed socket.
 
 **Test.** `WebServerTest.answersAClientThatHasShutItsSide`.

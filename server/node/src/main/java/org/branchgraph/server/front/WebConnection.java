@@ -98,10 +98,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
     arrivals.add(new End());
   }
 
-  /** Asking to read fails once the input is shut, but what has arrived is still to be answered. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable broken) {
-    arrivals.add(new End());
+    context.close();
   }
 
   private void serve() {

@@ -10,8 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -50,7 +50,7 @@ public final class WebServer implements AutoCloseable {
   private final Lobby<Channel> lobby = new Lobby<>("HTTP", CONNECTIONS_MAX, Channel::close);
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("http"), EpollIoHandler.newFactory());
+          1, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
   private final Channel listener;
 
   /** Starts to listen, in the clear if there is no identity. */
@@ -87,7 +87,8 @@ public final class WebServer implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
-            .channel(EpollServerSocketChannel.class)
+            // Netty's epoll transport cannot write once the client has shut its side.
+            .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(new Acceptor())
