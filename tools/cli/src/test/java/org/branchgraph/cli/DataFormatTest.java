@@ -37,6 +37,16 @@ class DataFormatTest {
           "wetter", "f8b870533fc931762a16ef1c7f47a7f5");
   private static final String TAGGED_DIGEST = "afc05962da238cffdf4e9daf38652734";
 
+  /** From this format on, a river's links have no copies of its columns. */
+  private static final Map<String, String> DIGESTS_OF_3 =
+      Map.of(
+          "main", "baa9cbd1eedc8c2a95643852f1b1c4bb",
+          "orphan", "699c9d9088c01a553979417aa9018373",
+          "wet", "8e6b460354d162dfe3daf5e71e5e18e9",
+          "wetter", "7f828a8928f92979134d05ac96fe51ac");
+
+  private static final String TAGGED_DIGEST_OF_3 = "368a7398c3538502c884b43f501bd0eb";
+
   @TempDir Path dir;
   private LocalCluster cluster;
 
@@ -90,7 +100,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2"})
+  @ValueSource(strings = {"1", "2", "3"})
   void anOlderBackupRestoresWhole(String format) throws IOException {
     unpack(format);
     Path fresh = dir.resolve("fresh");
@@ -98,21 +108,21 @@ class DataFormatTest {
     cluster = LocalCluster.open(fresh);
     Cli.json("restore", dir.resolve("backup"), "--config", cluster.clientConfig());
     try (Database db = cluster.connect()) {
-      assertThat(digests(db)).isEqualTo(DIGESTS);
+      assertThat(digests(db)).isEqualTo(format.equals("3") ? DIGESTS_OF_3 : DIGESTS);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1-early", "1", "2"})
+  @ValueSource(strings = {"1-early", "1", "2", "3"})
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();
     assertThat(dir.resolve("node-0/node.properties")).content().contains("format=3");
     Path config = cluster.clientConfig();
     try (Database db = cluster.connect()) {
-      assertThat(digests(db)).isEqualTo(DIGESTS);
+      assertThat(digests(db)).isEqualTo(format.equals("3") ? DIGESTS_OF_3 : DIGESTS);
       assertThat(Cli.json("digest", "--at", "surveyed", "--config", config).get("digest").asText())
-          .isEqualTo(TAGGED_DIGEST);
+          .isEqualTo(format.equals("3") ? TAGGED_DIGEST_OF_3 : TAGGED_DIGEST);
       assertThat(Cli.json("check", "--config", config).get("problems")).isEmpty();
 
       Cli.json("merge", "wetter", "--into", "main", "--config", config);
