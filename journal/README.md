@@ -129,6 +129,7 @@ and its [glossary](../docs/architecture.md#glossary) explains the words. "The cu
 | Entry | Subject |
 | --- | --- |
 | [simulation](simulation.md) | The seeded simulation, what it found, and the bugs planted in it |
+| [fresh-seeds](fresh-seeds.md) | The simulation on seeds that no fix had seen |
 | [fault-harness](fault-harness.md) | Judging the histories of real processes |
 | [promise-check](promise-check.md) | The independent check of the promises, and what it found |
 | [changed-tests](changed-tests.md) | Every test that was changed, and whether it stayed as strict |
