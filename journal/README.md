@@ -154,6 +154,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 
 | Entry | Bug |
 | --- | --- |
+| [absence-rewritten-after-a-restart](bug-absence-rewritten-after-a-restart.md) | A short absence became a day long after a restart |
 | [absent-founders](bug-absent-founders.md) | Nodes that had stopped became founders |
 | [add-conflicts-after-a-read](bug-add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
 | [age-across-eras](bug-age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
@@ -163,6 +164,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [call-sticks-to-frozen-node](bug-call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
 | [chain-across-revival](bug-chain-across-revival.md) | Backups from both sides of a revival did not restore together |
+| [cold-nodes-under-overload](bug-cold-nodes-under-overload.md) | Cold nodes commit almost nothing under overload |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [compressible-shard-without-room](bug-compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
 | [control-characters-printed-raw](bug-control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
@@ -171,7 +173,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [ctrl-c-drops-edits](bug-ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](bug-ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [damage-at-opening](bug-damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
-| [dead-node-delays-garbage](bug-dead-node-delays-garbage.md) | A dead node delays all later garbage by 150 s |
+| [dead-node-delays-garbage](bug-dead-node-delays-garbage.md) | A dead node delays all later garbage by 24 hours |
 | [deep-fork-chain](bug-deep-fork-chain.md) | A long chain of forks halted nodes |
 | [deep-request-halts-followers](bug-deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
 | [deleted-wide-fork-read](bug-deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
@@ -192,6 +194,8 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [half-closed-probe-unanswered](bug-half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
 | [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
 | [handle-dead-after-undelete](bug-handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |
+| [healthy-before-the-seal-is-renewed](bug-healthy-before-the-seal-is-renewed.md) | Healthy before the seal was renewed |
+| [history-of-large-entity-refused](bug-history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |
 | [history-of-large-prop](bug-history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
 | [history-of-older-node-dated-1970](bug-history-of-older-node-dated-1970.md) | The Python client dated an earlier release's revisions 1970 |
 | [huge-content-prints-trace](bug-huge-content-prints-trace.md) | `put --content` of a 3 GiB file printed a stack trace |
@@ -224,18 +228,21 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [many-globs](bug-many-globs.md) | One call with many globs froze every node |
 | [mark-misses-shared-entities](bug-mark-misses-shared-entities.md) | The mark missed what some forks share |
 | [merge-loads-all-neighbours](bug-merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
+| [merge-of-large-entity-refused](bug-merge-of-large-entity-refused.md) | On a small heap, the merge of one large entity is refused |
 | [merge-starves-on-busy-target](bug-merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
 | [merge-waits-for-dead-opposite](bug-merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](bug-merge-without-room.md) | A large merge without room held its target for good |
 | [missing-key-merges-links](bug-missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
 | [missing-locale-garbles-arguments](bug-missing-locale-garbles-arguments.md) | With a locale that the machine lacks, arguments were garbled |
 | [moved-during-refill](bug-moved-during-refill.md) | A cluster that was moved during a refill never started |
+| [moving-replica-vouches-for-deleted-branch](bug-moving-replica-vouches-for-deleted-branch.md) | A replica on the move vouched for a deleted branch |
 | [naive-pandas-timestamp](bug-naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [notes-dir-under-up](bug-notes-dir-under-up.md) | `up` could not put the notes on another volume |
 | [old-command-restores-new-backup](bug-old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
 | [old-imports-from-mirrors](bug-old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](bug-old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
 | [old-lists-and-tags](bug-old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
+| [old-pin-outlives-writers-syncs](bug-old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
 | [one-broken-link](bug-one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
 | [owner-lifts-protection](bug-owner-lifts-protection.md) | An owner could lift a protection that shut it out |
 | [parquet-empty-row-group](bug-parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
@@ -273,6 +280,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [run-does-not-repeat-outrun-read](bug-run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
 | [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
 | [segment-for-each-start](bug-segment-for-each-start.md) | Each short life left a segment behind |
+| [set-and-add-are-refused](bug-set-and-add-are-refused.md) | Weak commits that set and add on the same entities are refused |
 | [sets-depend-on-order](bug-sets-depend-on-order.md) | Sync files gave different results in different orders |
 | [short-log](bug-short-log.md) | A node with the only copy served on from a short log |
 | [short-time-to-live](bug-short-time-to-live.md) | A pause during a fork shortened its time to live |

@@ -7,6 +7,7 @@ Deleting the note, as the log advised, did nothing to the waiting node.
 
 **Fix.** The error of `up` names this cause and the steps, and the log and the manual say that the node must be started again.
 
-**What remains.** The wait. The same command on a replaced disk must wait for the old cluster, whose nodes may still be starting, and nothing tells the two apart.
+**Still open** is the wait. The same command on a replaced disk must wait for the old cluster, whose nodes may still be starting, and nothing tells the two apart.
 
-**Test.** None for the messages, since they follow a wait of 5 minutes. `MachineNotesTest` has the refusal.
+**Test.** `FoundingAnewTest` shows the wait, and is marked as expected to fail. It passes if the second `up` has other notes. `MachineNotesTest` has the refusal.
+The messages have none, since they follow a wait of 5 minutes.

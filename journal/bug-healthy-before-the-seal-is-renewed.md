@@ -13,7 +13,7 @@ health between two faults has really seen the first one end.
 
 **The cost.** Health returns up to a second later after a folder was restored or moved.
 
-**What is left.** If the old folder names a group that the node never opens again, the seal stays broken for ten minutes, and `status` does not say so. That was read, not shown.
+**Still open.** If the old folder names a group that the node never opens again, the seal stays broken for ten minutes, and `status` does not say so. That was read, not shown, and has no test.
 The way out is the one that the node logs: delete `data/log/seal-*` in the current folder.
 
 **The test.** `LastCopyTest.aRestoredFolderIsTrustedAgainOnceTheClusterIsHealthy`, which failed on 3 of its 10 seeds.

@@ -302,3 +302,23 @@ The other files only gain tests or helpers. No count of seeds was lowered, and o
 | --- | --- |
 | `RowCacheTest.anEntityThatAForkNeverWrote…` | It counted what a cache saves also on [seeds whose caches hold nearly nothing](fresh-seeds.md). It now gets ample caches, and runs three seeds in place of one. Its limit is the same. |
 | `RecentTroubleTest.namesANodeThatWasLostForADay` | Runs 20 seeds in place of 3. |
+
+## A reading of the last changes
+
+A model that wrote none of these changes read those to existing tests from cbe47f1 to 597fa01. Each verdict rests on reading alone.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The campaign's `User.tolerating` and `Garbage.unlessSwept` | Stricter | The excuse now needs a weak transaction, and an entity that may be collected. Any entity of a study counts as such. |
+| The campaign's `History.checkRefusal` | Stricter | More commits bound the states in which a condition may have failed, and none fewer. |
+| `MergeTest.randomMergesAgreeWithTheModel…` | Stricter | It excuses only links that lead to the conflict's entity, or are of its route. A later commit only moved a comment. |
+| `DamageTest` | As strict | The set-up moved into a helper with the same steps, and a scene was added. |
+| `TwoHistoriesTest` | Stricter | Two marks are gone, so those tests must pass, and one also demands the take-over. The revival moved into a helper with the same steps and waits. |
+| `ReviveCommandTest` | The design changed | It no longer demands the warning that a blocked shard may have lost commits, since such a shard is now spared. `RevivalOfShardsTest.aSparedShardWaitsForTheNextRequest` shows that the node obeys. No test shows that the command asks for it. |
+| `RecentTroubleTest` | Stricter | It runs 20 seeds in place of 3. |
+| `RowCacheTest.anEntityThatAForkNeverWrote…` | Narrower, for a reason | It counts what a cache saves, and no longer runs with caches that hold nearly nothing. The limit is the same, on three seeds. |
+| `StreamResetsTest` accepts a broken connection | Slightly weakened | After more than 2,048 resets, any `SocketException` passes, so on those runs the reason is not checked. A node without the limit still fails it, since it never closes. |
+| `OtherLinksTest.aRiverLosesOneOfTwoChannels…` | Stricter in one way, narrower in another | The link that must stay now also has the table's column, which is the harder case. The link without that column is no longer in this test. |
+| `EveryRowTest.aFirstRowIsNoFormatRow…` | Stricter | It adds a file with a comment above its header. |
+
+The other files only gain tests or helpers.

@@ -31,6 +31,7 @@ public final class SimNode implements Server {
   private final NodeSettings settings;
   private final SimReplication replication;
   private final int laneCount;
+  private long heapBytes = Runtime.getRuntime().maxMemory();
   private @Nullable Node node;
   private @Nullable WarmUp warmUp;
 
@@ -73,6 +74,11 @@ public final class SimNode implements Server {
     warmUp = next;
   }
 
+  /** For its later starts. */
+  public void setHeapBytes(long bytes) {
+    heapBytes = bytes;
+  }
+
   /** Starts it if it is down, without waiting. */
   public void start() {
     if (isUp()) {
@@ -86,7 +92,7 @@ public final class SimNode implements Server {
             new org.branchgraph.core.node.Host(
                 process.network(Traffic.CALLS),
                 lanes,
-                new HeapBudget(Runtime.getRuntime().maxMemory()),
+                new HeapBudget(heapBytes),
                 host.store(),
                 replication.on(process, this::startAfresh),
                 host::wallMicros,

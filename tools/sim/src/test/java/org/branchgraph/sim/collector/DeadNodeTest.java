@@ -10,7 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeadNodeTest {
   @Test
-  @ExpectedToFail("a silent node may only be cut off, so the fence stays 150 s behind for good")
+  @ExpectedToFail(
+      "a silent node may only be cut off, so the fence stays a day behind until it retires")
   void aNodeThatDiedLongAgoDelaysNoGarbage() {
     Scene.play(
         1,

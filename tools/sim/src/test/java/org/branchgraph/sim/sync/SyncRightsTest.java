@@ -17,8 +17,12 @@ import org.branchgraph.api.Run;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.api.TokenRole;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Remote;
@@ -27,6 +31,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither end of a sync is a way around a role or a protection. */
 class SyncRightsTest {
@@ -116,6 +121,48 @@ class SyncRightsTest {
               .as("the admin's and his last")
               .isEqualTo(2);
         });
+  }
+
+  @Test
+  @ExpectedToFail("a pin of 0.2.0 names no user, so only an admin may release it")
+  void aWritersSyncReleasesThePinThatItSetBeforeTheUpgrade() {
+    Pair.play(
+        1,
+        pair -> {
+          SimClient bob =
+              SimUser.create(pair.source.client, "bob", TokenRole.WRITER)
+                  .via(pair.source.cluster.nodes());
+          Pump bobs = new Pump(bob.remote(), pair.source.workers);
+          for (int night = 0; night < 4; night++) {
+            pair.source.populate("main", night + "-", 1);
+            bobs.sync(pair.target.client.remote(), "", List.of("main"), 100, moved -> {});
+            if (night == 0) {
+              forgetWhoPinned(pair.source);
+            }
+          }
+          assertThat(partners(pair).getPartners(0).getSnapshots()).isEqualTo(1);
+        });
+  }
+
+  /** Leaves the pins as release 0.2.0 wrote them. */
+  private static void forgetWhoPinned(Site site) {
+    Gateway gateway = site.cluster.node(0).gateway();
+    site.world
+        .lane()
+        .on(
+            gateway.lane(),
+            () -> {
+              gateway.catalog().change(gateway.lane().deadline(5000), SyncRightsTest::clearTaggers);
+              return Done.DONE;
+            })
+        .await();
+  }
+
+  private static void clearTaggers(Catalog.Update update) {
+    update
+        .unguarded()
+        .rows(Table.PINS, "")
+        .forEach((key, pin) -> update.put(Table.PINS, key, pin.toBuilder().clearTagger().build()));
   }
 
   @Test

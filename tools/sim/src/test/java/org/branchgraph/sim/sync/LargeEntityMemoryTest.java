@@ -1,0 +1,83 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.api.Revisions;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One entity cannot be split, so a heap that took it must also serve it. */
+class LargeEntityMemoryTest {
+  private static final int MIB = 1 << 20;
+
+  @Test
+  @ExpectedToFail("a merge reckons five copies of both states and the content")
+  void aLargeEntityIsMergedOnASmallHeap() {
+    play(
+        256 * MIB,
+        site -> {
+          SimBranch main = site.branch("main");
+          main.write(tx -> tx.create("a", "T", Map.of("series", "x".repeat(8 * MIB), "q", 1)));
+          SimBranch wet = main.fork("wet");
+          wet.write(tx -> tx.set("a", Map.of("q", 2)));
+          wet.write(tx -> tx.setContent("a", ByteString.copyFrom(new byte[16 * MIB])));
+
+          var request = MergeRequest.newBuilder().setSource("wet").setTarget("main");
+          site.client.call(MergesGrpc.getMergeMethod(), request.build());
+          assertThat(site.digest("main")).isEqualTo(site.digest("wet"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a history reckons eight times its states, and holds the parent's too")
+  void theLastRevisionOfALargeEntityIsListedOnAFork() {
+    play(
+        512 * MIB,
+        site -> {
+          SimBranch main = site.branch("main");
+          String series = "x".repeat(5 * MIB);
+          main.write(tx -> tx.create("a", "T", Map.of("s0", series, "s1", series, "s2", series)));
+          rewriteEachProp(main, "y");
+          long last = rewriteEachProp(main.fork("wet"), "z");
+
+          var request = HistoryRequest.newBuilder().setBranch("wet").setId("a").setLimit(1);
+          Revisions page = site.client.call(CompareGrpc.getHistoryMethod(), request.build());
+          assertThat(page.getRevisions(0).getStamp()).isEqualTo(last);
+        });
+  }
+
+  /** Returns the stamp of the last of its commits. */
+  private static long rewriteEachProp(SimBranch branch, String letter) {
+    long stamp = 0;
+    for (int i = 0; i < 3; i++) {
+      Map<String, String> prop = Map.of("s" + i, letter.repeat(5 * MIB));
+      stamp = branch.write(tx -> tx.set("a", prop));
+    }
+    return stamp;
+  }
+
+  private static void play(long heapBytes, Consumer<Site> script) {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          SimNode node = site.cluster.node(0);
+          node.crash();
+          node.setHeapBytes(heapBytes);
+          node.start();
+          site.cluster.awaitHealthy();
+          script.accept(site);
+        });
+  }
+}
