@@ -180,6 +180,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [deposed-leader-refuses](bug-deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
 | [digest-uses-first-tag](bug-digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
 | [dry-run-lists-what-is-gone](bug-dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
+| [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](bug-folder-parts-skipped.md) | Parts of a folder were skipped silently |
@@ -190,6 +191,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [founding-anew-unexplained](bug-founding-anew-unexplained.md) | Founding anew with the same certificates failed without the cause |
 | [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passes for a partition |
+| [full-backup-does-not-supersede-pattern](bug-full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
 | [gzip-rest-dropped](bug-gzip-rest-dropped.md) | Rows after a gzip member were dropped |
 | [half-closed-probe-unanswered](bug-half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
 | [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
@@ -305,6 +307,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [usage-errors-exit-with-1](bug-usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |
 | [vacated-space](bug-vacated-space.md) | Replicas that left freed no space |
 | [vast-cycle-stays](bug-vast-cycle-stays.md) | A garbage cycle whose ids do not fit in memory stays |
+| [waiting-set-is-dropped](bug-waiting-set-is-dropped.md) | A waiting set is dropped before its base arrives |
 | [weak-reads-in-a-partition](bug-weak-reads-in-a-partition.md) | Weak reads were refused in some partitions |
 | [weak-snapshot-moves-back](bug-weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |
 | [wide-csv-refused](bug-wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

@@ -6,4 +6,5 @@
 **Cause.** Not traced. It is what [the barrier for writes of one record](bug-later-write-loses.md) leaves. A guess from reading: `Escrow` lets up to 256 prepares queue on a prop, and each that
 comes back unordered aborts on the other shards and joins that queue again. Neither refusal signals overload, so the client keeps 1,024 commits under way.
 
-**Test.** None. In the simulation, 1,024 such commits at once all landed, also with delays of up to 20 ms.
+**Test.** `BusyGaugesTest.commitsThatSetAndAddAllLand`, marked as expected to fail. With messages delayed by up to 100 ms, 314 of 1,024 commits are refused, and none without the add.
+With delays of up to 20 ms all land.

@@ -13,6 +13,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sets that compete for one mirror, or that come after newer ones. */
 class SetOrderTest {
@@ -31,6 +32,25 @@ class SetOrderTest {
           assertThat(pair.apply(wednesday.subList(0, 1))).containsExactly(State.INCOMPLETE);
           assertThat(pair.apply(tuesday.chunks())).isEmpty();
           assertThat(pair.apply(wednesday.subList(1, wednesday.size()))).isEmpty();
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a waiting set is erased once the mirror passes its base without stopping there")
+  void waitingSetIsPublishedThoughACumulativeOnePassedItsBase() {
+    Pair.play(
+        1,
+        pair -> {
+          Pair.Export full = pair.export(0, 0, "main");
+          pair.source.populate("main", "m", 4);
+          Pair.Export monday = pair.export(full.stamp(), 0, "main");
+          pair.source.populate("main", "t", 4);
+          Pair.Export tuesday = pair.export(full.stamp(), 0, "main");
+          pair.source.populate("main", "w", 4);
+          Pair.Export wednesday = pair.export(monday.stamp(), 0, "main");
+
+          List.of(full, wednesday, tuesday, monday).forEach(set -> pair.apply(set.chunks()));
           pair.assertMirrored("main");
         });
   }

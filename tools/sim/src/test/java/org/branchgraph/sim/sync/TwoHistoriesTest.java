@@ -193,6 +193,23 @@ class TwoHistoriesTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("the patterns of two backups are compared letter for letter")
+  void fullBackupAfterARevivalSupersedesOneOfAPattern() {
+    Pair.play(
+        1,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Runnable revive = commitThatARevivalLoses(pair);
+          pair.source.branch("main").fork("wet-1");
+          Manifest earlier = backUp(pair, "wet-*", new ArrayList<>());
+          revive.run();
+          Manifest later = backUp(pair, "*", new ArrayList<>());
+
+          assertThat(Revivals.isSuperseded(earlier, List.of(earlier, later))).isTrue();
+        });
+  }
+
   private static Manifest backUp(Pair pair, String branch, List<ByteString> chunks) {
     return pair.pump
         .backup(List.of(branch), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()))

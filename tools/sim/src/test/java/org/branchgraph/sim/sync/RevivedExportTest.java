@@ -1,0 +1,59 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** After a revival that lost nothing, only a fork's own changes travel. */
+class RevivedExportTest {
+  @Test
+  void fromASurvivorThatKeptRunning() {
+    exportsNoMoreThanBefore(5000, false);
+  }
+
+  @Test
+  @ExpectedToFail("such a survivor names too old a kept stamp, so later fork points are in doubt")
+  void fromASurvivorThatRestarted() {
+    exportsNoMoreThanBefore(1000, true);
+  }
+
+  private static void exportsNoMoreThanBefore(long idleMillis, boolean restarts) {
+    Pair.play(
+        6,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          SimCluster cluster = pair.source.cluster;
+          pair.source.populate("main", "r", 50);
+          pair.source.branch("main").forkMany(List.of("wet", "dry", "hot"), 0);
+          long before = recordsOfAWholeExport(pair);
+          pair.world.sleep(idleMillis);
+
+          SimNode survivor = cluster.node(0);
+          ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
+          for (SimNode lost : cluster.nodes().subList(1, 3)) {
+            lost.crash();
+            revive.addLost(lost.name());
+          }
+          if (restarts) {
+            survivor.crash();
+            survivor.start();
+          }
+          pair.world.sleep(20_000);
+          cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+          pair.world.sleep(15_000);
+
+          assertThat(recordsOfAWholeExport(pair)).isEqualTo(before);
+        });
+  }
+
+  private static long recordsOfAWholeExport(Pair pair) {
+    return pair.pump.export(List.of("*"), 0, 0, moved -> {}, (wave, chunk) -> {}).moved().records();
+  }
+}
