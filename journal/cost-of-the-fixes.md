@@ -8,7 +8,8 @@ A model timed the fixes that followed 880b21b on a short night, and tuned nothin
   [a new leader waits for its predecessor's ceiling](bug-stamps-ahead-of-the-clock.md); that fix was not timed by itself.
 - **Those runs also took more processor time.** Commits for each core-second were 0.81 times those of 880b21b, and lower in all three pairs. The ranges overlap.
 - **One run failed its checks**, on 0be6ef5 with seed 7201 and a killed node. Two weak traversals, made through `runAsync`, ended in `Expired`: "'r49990' has been collected since this
-  transaction began". That error came with [the fix for sweeps](bug-sweep-harms-open-transactions.md). It was a `Conflict`, which `run` repeats, until 0adbeec. The run was not repeated. The other 23 passed.
+  transaction began". That error came with [the fix for sweeps](bug-sweep-harms-open-transactions.md). It was a `Conflict`, which `run` repeats, until 0adbeec. The other 23 passed.
+  [`run` now repeats such a read](bug-run-does-not-repeat-outrun-read.md), and one more run with that seed, on d9749707, passed its checks.
 
 ## Method
 
