@@ -14,7 +14,11 @@ Two promises clashed: that nothing held is removed, which is the brief's, and th
 
 **Not chosen.** Showing the swept entity keeps the snapshot whole, but the transaction then holds something that is gone. Bringing it back from its remains would let a read change the graph.
 
-**Still open.** A node may be cut off just after it has answered a sweep's fence. A transaction that begins then and reads the flagged entity can send no pardon, and is shown it while
-that sweep goes ahead. Its commit is refused. `HoldsTest.cutBetweenTheFenceAndTheDeletionLosesNothingThatWasRead` is marked as expected to fail.
+**A cut in a sweep's last steps.** A node could be cut off just after it had answered the fence. A transaction there could send no pardon, and was shown the flagged entity while that sweep went ahead.
+Now the coordinator polls once more before it deletes, and names the stamp up to which the branch's flags are due. A node that has answered that poll, or has started since the flag, shows such an entity only after a pardon.
+That costs a round of calls for each sweep. Refusing every flagged entity without a pardon would have been simpler, but on a busy branch flags stand for a whole retention, and no scan on a cut-off node would work.
+
+A cut-off node may also drop back to a snapshot from before the fence, which can lack the flags. It cannot know whether the sweep has ended, or which entities it takes, so it could only refuse every read.
+Such a transaction stays what it was: a read of the past, whole, that cannot write. I tried refusing the flags that it does see; in 4 of 8 seeds it saw none.
 
 **Test.** `HoldsTest`, and `RevivalTest.readAfterTheSweepIsRefusedAndTheIdsMayBeUsedAgain`.

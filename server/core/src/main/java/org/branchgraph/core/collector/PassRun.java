@@ -277,13 +277,10 @@ final class PassRun {
   private long fence(Branch branch, long flaggedAt) {
     long now = Longs.max(flaggedAt, latestStamp(branch) + 1, gateway.clock().now());
     long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? FENCE_MILLIS : 0;
-    long fenced = fences.fence(branch.getId(), now, lane.deadline(patience));
-    if (fenced >= now) {
-      return fenced;
-    }
-    fenceMillis += patience;
-    long longest = Math.max(WAIT_MIN, gateway.catalog().view().retention());
-    return Math.min(fenced, gateway.ages().ago(longest));
+    long overdue = gateway.ages().ago(Math.max(WAIT_MIN, gateway.catalog().view().retention()));
+    long fenced = fences.fence(branch.getId(), now, overdue, lane.deadline(patience));
+    fenceMillis += fenced < now ? patience : 0;
+    return fenced;
   }
 
   private double secondsSince(long nanos) {

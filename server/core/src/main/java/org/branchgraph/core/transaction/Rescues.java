@@ -4,7 +4,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,7 +25,8 @@ import org.branchgraph.core.shard.ScanSpec;
 /**
  * Keeps the collector from taking what a transaction reads. Before a condemned entity is shown, a
  * pardon is committed, which the sweep either sees or conflicts with. If the sweep came first, the
- * read fails: it can neither hold the entity nor leave it out of its snapshot.
+ * read fails: it can neither hold the entity nor leave it out of its snapshot. Where no pardon can
+ * be had, the entity is shown only if a sweep would have to ask this node first.
  */
 final class Rescues {
   private static final long PATIENCE_MILLIS = 3000;
@@ -35,7 +35,7 @@ final class Rescues {
   private final Transaction transaction;
   private final Set<String> pardoned = new HashSet<>();
 
-  /** Shown, or about to be, without a pardon. */
+  /** Shown without a pardon. */
   private final Set<String> unpardoned = new LinkedHashSet<>();
 
   Rescues(Transactions transactions, Transaction transaction) {
@@ -48,13 +48,15 @@ final class Rescues {
     if (!transaction.holdsWhatItReads()) {
       return;
     }
-    List<String> flagged = new ArrayList<>(0);
+    Set<String> flagged = new LinkedHashSet<>(0);
+    long oldestFlag = Long.MAX_VALUE;
     for (Page page : pages) {
       for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
         if (isFlag(record)
             && !pardoned.contains(Keys.entity(record.key()))
-            && unpardoned.add(Keys.entity(record.key()))) {
+            && !unpardoned.contains(Keys.entity(record.key()))) {
           flagged.add(Keys.entity(record.key()));
+          oldestFlag = Math.min(oldestFlag, record.stamp());
         }
       }
     }
@@ -64,13 +66,16 @@ final class Rescues {
     try {
       // A weak transaction never conflicts: the collector has stopped waiting for it.
       Failure.Kind tooLate = transaction.isStrong() ? CONFLICT : Failure.Kind.EXPIRED;
-      hold(flagged, transaction.deadline().halfWithin(PATIENCE_MILLIS), tooLate);
+      hold(List.copyOf(flagged), transaction.deadline().halfWithin(PATIENCE_MILLIS), tooLate);
     } catch (Failure failure) {
-      // Reads stay available without a majority. The fence then does what the pardon would.
       if (!failure.isTransient() && failure.kind() != OUTCOME_UNKNOWN) {
-        flagged.forEach(unpardoned::remove);
         throw failure;
+      } else if (oldestFlag <= transactions.forfeitedUntil(transaction.branch().getId())) {
+        throw UNAVAILABLE.because(
+            "this read met garbage that is being collected, and could not hold it; run it again");
       }
+      // Reads stay available without a majority. The fence then does what the pardon would.
+      unpardoned.addAll(flagged);
     }
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -49,6 +50,7 @@ public final class Transactions {
   private final long name;
   private final Bag<Transaction> open = new Bag<>();
   private final NavigableMap<Long, Deadline> leases = new TreeMap<>();
+  private final Map<Integer, Long> forfeited = new HashMap<>();
   private long lastSequence;
 
   Transactions(
@@ -115,8 +117,10 @@ public final class Transactions {
   /**
    * From now on, no transaction that can write begins below the stamp. Returns, for each branch on
    * which one that did is still open, the oldest such snapshot.
+   *
+   * @param sweeping for some branches, the stamp up to which flagged entities are about to go
    */
-  public Map<Integer, Long> fence(long stamp) {
+  public Map<Integer, Long> fence(long stamp, Map<Integer, Long> sweeping) {
     floor.raiseTo(stamp);
     Map<Integer, Long> oldest = new TreeMap<>();
     for (Transaction transaction : open) {
@@ -124,7 +128,19 @@ public final class Transactions {
         oldest.merge(transaction.branch().getId(), transaction.unpardonedSince(), Math::min);
       }
     }
+    sweeping.forEach(
+        (branch, going) ->
+            forfeited.merge(
+                branch, Math.min(going, oldest.getOrDefault(branch, going)), Math::max));
     return oldest;
+  }
+
+  /**
+   * What was flagged on the branch up to this stamp may go without this lane being asked again. A
+   * restart forgets the sweeps under way, but their flags all lie before it.
+   */
+  long forfeitedUntil(int branch) {
+    return Math.max(floor.startedAt(), forfeited.getOrDefault(branch, 0L));
   }
 
   /** The lowest stamp that an open transaction reads at; {@code Long.MAX_VALUE} if none does. */

@@ -8,13 +8,14 @@ import static org.branchgraph.sim.collector.Scene.present;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An open transaction sees its whole snapshot, and keeps what it has read. */
 class HoldsTest {
@@ -103,7 +104,6 @@ class HoldsTest {
   }
 
   @Test
-  @ExpectedToFail("no pardon can be sent, and the sweep does not ask the node again")
   void cutBetweenTheFenceAndTheDeletionLosesNothingThatWasRead() {
     Scene.play(
         1,
@@ -124,6 +124,53 @@ class HoldsTest {
               };
           others.sweep(scene.cluster.leaderOf(1), others.main, List.of("a"), cutAndRead);
           assertThat(entities(others.main)).containsAll(Lists.transform(read, Entity::getId));
+        });
+  }
+
+  @Test
+  void restartInASweepDoesNotMakeANodeForgetIt() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a");
+          scene.age();
+          SimNode remote = notCoordinating(scene);
+          Scene others = scene.without(remote);
+          Runnable restartAndRead =
+              () -> {
+                remote.crash();
+                remote.start();
+                scene.world.await("its return", 30_000, remote::isReady);
+                SimTransaction tx = scene.cluster.client(remote).branch("main").weak();
+                present(tx, "root");
+                scene.world.sleep(2000);
+                scene.cluster.isolate(List.of(remote));
+                assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.UNAVAILABLE);
+              };
+          others.sweep(scene.cluster.leaderOf(1), others.main, List.of("a"), restartAndRead);
+        });
+  }
+
+  @Test
+  void transactionOfANodeThatWasGivenUpCannotCommit() {
+    Scene.play(
+        1,
+        SimSpec.of(4).withRetention(Scene.RETENTION_MILLIS),
+        scene -> {
+          SimNode remote = notCoordinating(scene);
+          Scene others = scene.without(remote);
+          draw(others.main, "a");
+          SimTransaction tx = scene.cluster.client(remote).branch("main").strong();
+          present(tx, "a");
+          scene.cluster.retire(remote);
+          scene.cluster.isolate(List.of(remote));
+          scene.world.sleep(200_000);
+          others.collect();
+          assertThat(entities(others.main)).isEmpty();
+          scene.world.network().heal();
+          scene.world.sleep(10_000);
+          tx.set("root", Map.of("saw", "a"));
+          assertThat(ClientError.codeOf(tx::commit))
+              .isIn(ErrorCode.UNAVAILABLE, ErrorCode.EXPIRED, ErrorCode.CONFLICT);
         });
   }
 

@@ -164,7 +164,8 @@ final class Scene {
                   gateway.views().branch(branch.id(), gateway.lane().deadline(5000)),
                   new Listed(unmarked),
                   stamp -> {
-                    long fenced = fences.fence(branch.id(), stamp, gateway.lane().deadline(200));
+                    long fenced =
+                        fences.fence(branch.id(), stamp, stamp, gateway.lane().deadline(200));
                     gateway.lane().on(world.lane(), () -> done(behindFence)).await();
                     return fenced;
                   },

@@ -5,7 +5,6 @@ import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,33 +53,55 @@ public final class Fences {
 
   private final Gateway gateway;
   private final Lane lane;
-  private final Batcher<Long, Poll> polls;
+  private final Batcher<FenceRequest, Poll> polls;
   private final Map<String, Long> heardNanos = new HashMap<>();
   private Deadline unbroken;
 
   public Fences(Gateway gateway) {
     this.gateway = gateway;
     lane = gateway.lane();
-    polls = new Batcher<>(lane, stamps -> poll(Collections.max(stamps)));
+    polls = new Batcher<>(lane, requests -> poll(together(requests)));
     unbroken = lane.deadline(0);
   }
 
   public Poll poll() {
-    return polls.submit(0L).await();
+    return polls.submit(FenceRequest.getDefaultInstance()).await();
   }
 
-  /** Fences the branch at the stamp, or by the deadline as near to it as can be. */
-  public long fence(int branch, long stamp, Deadline patience) {
+  /**
+   * Returns the stamp up to which the branch's flagged entities may go: the given one if no older
+   * transaction is open by the deadline, and otherwise no more than {@code overdue}. The nodes have
+   * been told so, since one that is cut off later cannot ask for a pardon.
+   */
+  public long fence(int branch, long stamp, long overdue, Deadline patience) {
+    FenceRequest request = FenceRequest.newBuilder().setStamp(stamp).build();
+    long fenced = await(branch, request, patience);
+    long going = fenced >= stamp ? fenced : Math.min(fenced, overdue);
+    FenceRequest notice = request.toBuilder().putSweeping(branch, going).build();
+    return Math.min(going, polls.submit(notice).await().fenced(branch));
+  }
+
+  private long await(int branch, FenceRequest request, Deadline patience) {
     while (true) {
-      long fenced = polls.submit(stamp).await().fenced(branch);
-      if (fenced >= stamp || patience.passed()) {
+      long fenced = polls.submit(request).await().fenced(branch);
+      if (fenced >= request.getStamp() || patience.passed()) {
         return fenced;
       }
       lane.sleep(REPOLL_MILLIS);
     }
   }
 
-  private Poll poll(long stamp) {
+  private static FenceRequest together(List<FenceRequest> requests) {
+    Map<Integer, Long> sweeping = new TreeMap<>();
+    long stamp = 0;
+    for (FenceRequest request : requests) {
+      request.getSweepingMap().forEach((branch, going) -> sweeping.merge(branch, going, Math::max));
+      stamp = Math.max(stamp, request.getStamp());
+    }
+    return FenceRequest.newBuilder().setStamp(stamp).putAllSweeping(sweeping).build();
+  }
+
+  private Poll poll(FenceRequest request) {
     if (unbroken.passed()) {
       // Another coordinator may have heard them meanwhile.
       heardNanos.clear();
@@ -90,7 +111,7 @@ public final class Fences {
     long oldestPossible = gateway.ages().ago(LIFETIME);
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
     for (String node : nodesWithClients()) {
-      asked.put(node, ask(node, stamp));
+      asked.put(node, ask(node, request));
     }
     List<String> answered = new ArrayList<>();
     List<FenceReport> reports = new ArrayList<>();
@@ -110,7 +131,7 @@ public final class Fences {
       }
     }
     heardNanos.keySet().retainAll(asked.keySet());
-    return new Poll(stamp, combine(reports), answered, unheardSince);
+    return new Poll(request.getStamp(), combine(reports), answered, unheardSince);
   }
 
   /** A node that comes back clears its mark first, and then begins no transaction in the past. */
@@ -132,8 +153,7 @@ public final class Fences {
     return (nanos - heardNanos.computeIfAbsent(node, unused -> nanos)) / 1_000_000;
   }
 
-  private Promise<FenceReport> ask(String node, long stamp) {
-    FenceRequest request = FenceRequest.newBuilder().setStamp(stamp).build();
+  private Promise<FenceReport> ask(String node, FenceRequest request) {
     return gateway
         .rpc()
         .call(node, CONTROL_SLOT, Gatekeeper.FENCE, request, lane.deadline(ANSWER_MILLIS));

@@ -33,15 +33,16 @@ public final class Gatekeeper {
   private FenceReport fence(FenceRequest request) {
     List<Promise<FenceReport>> reports =
         gates.stream()
-            .map(gate -> lane.on(gate.gateway().lane(), () -> report(gate, request.getStamp())))
+            .map(gate -> lane.on(gate.gateway().lane(), () -> report(gate, request)))
             .toList();
     return Fences.combine(Promise.awaitAll(reports));
   }
 
-  private static FenceReport report(Gate gate, long stamp) {
+  private static FenceReport report(Gate gate, FenceRequest request) {
     FenceReport.Builder report =
         FenceReport.newBuilder()
-            .putAllWriters(gate.gateway().transactions().fence(stamp))
+            .putAllWriters(
+                gate.gateway().transactions().fence(request.getStamp(), request.getSweepingMap()))
             .setOldestSnapshot(gate.gateway().transactions().oldestSnapshot());
     for (Replica replica : gate.replicas().all()) {
       report.putDecided(replica.id(), replica.status(0).getSafe());
