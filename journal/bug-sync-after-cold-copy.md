@@ -31,6 +31,4 @@ fork point, and the partner built it on the copy of that stamp that it had from 
 revival may have changed. Such a fork's whole export then carries its parent's state as well. The test is
 `TwoHistoriesTest.wholeExportAfterARevivalLeavesNoLostCommitInAForksMirror`.
 
-**Still open.** If the lost branch was made after the copy, and its name is used again, a stamp older than the record is not refused. The
-source cannot tell it from a branch that it deleted, and refusing both would stop the ordinary reuse of names.
-`TwoHistoriesTest.mirrorOfALostBranchIsStillRefusedAfterManyOtherPlans` is expected to fail.
+Lost branches and files are in [an entry of their own](bug-lost-history-replaces-mirror.md).

@@ -206,6 +206,8 @@ The other changed files only gain tests.
 | Test | Change | Why |
 | --- | --- | --- |
 | `RestoreTest.restoredClusterGoesOnSyncing…`, `BackupChainTest.partnerWorksOnAMirror…` | The restored cluster syncs with `--take-over` | They demanded [the bug](bug-restored-cluster-takes-newer-mirror.md). `TwoHistoriesTest` demands the refusal. |
+| `BackupChainTest.partnerWorksOnAMirror…`, again | Only the restored cluster's first sync takes over, after a plain one was refused. The syncs before and after it are plain | The option had been given to all of them. |
+| `TwoHistoriesTest.sourceFromAColdCopyExportsNothing…`, `wholeExportAfterARevival…` | The whole export takes over | They demanded [the bug](bug-lost-history-replaces-mirror.md). The second, and new tests, demand the refusal. |
 | `OldImportsTest.riverStaysInForks…` | Its litter is made after the upgrade, and must still be collected | Before the upgrade it [cannot be told from an import](bug-old-imports-without-trace.md). |
 | `DataFormatTest.whatTheFirstRelease…` | `dam` must be kept, where it had to be unkept | The same. |
 | `ChunkSetsTest.runThatReplacesAnAbandonedOne…` | None, but an incomplete set no longer writes to the mirror | `SetOrderTest.syncThatWaitsBehind…` now has an abandoned sync erased from two shards. |

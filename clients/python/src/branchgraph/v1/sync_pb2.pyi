@@ -270,8 +270,15 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "branch", "descent", "direct", "imports_kept_from", "inherited_until", "mirrored_at", "name", "of_backup", "predecessors", "stops"]
+    __slots__ = ["base", "base_stamp", "branch", "descent", "direct", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "predecessors", "stops"]
     class InheritedUntilEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class LostStampsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -285,6 +292,7 @@ class Run(_message.Message):
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     MIRRORED_AT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     OF_BACKUP_FIELD_NUMBER: _ClassVar[int]
@@ -297,12 +305,13 @@ class Run(_message.Message):
     direct: bool
     imports_kept_from: int
     inherited_until: _containers.ScalarMap[int, int]
+    lost_stamps: _containers.ScalarMap[int, int]
     mirrored_at: int
     name: str
     of_backup: bool
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]

@@ -40,6 +40,7 @@ final class RestoreCommand extends BulkCommand {
     try (RecutFiles recut = new RecutFiles()) {
       Restore restore = Restore.of(folders, recut::of, manifests);
       requireListed(restore);
+      restore.skipped().forEach(this::reportSkipped);
       result = restore.into(db::call, Transfer.workers(), transfer::progress);
     }
     RestoreResult restored = result.restored();
@@ -50,6 +51,14 @@ final class RestoreCommand extends BulkCommand {
       output.progress("The tag " + tag + " is left out: none of these backups has its snapshot.");
     }
     transfer.report("Restored", result.moved(), restored.getBranchesList());
+  }
+
+  /** No refusal, since it may be lost, and the later backups must restore all the same. */
+  private void reportSkipped(long stamp) {
+    output.progress(
+        ("The backup of stamp %s belongs to this chain, but was not given. Branches that only it"
+                + " was asked for come back as of an earlier backup, or not at all.")
+            .formatted(stamp));
   }
 
   private List<Manifest> manifests() {

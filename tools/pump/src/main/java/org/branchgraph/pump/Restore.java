@@ -32,6 +32,7 @@ public final class Restore {
 
   private final Map<Run, List<StoredChunk>> chunks = new LinkedHashMap<>();
   private final Manifest manifest;
+  private final List<Long> skipped;
   private final List<RunChains.Pick> picks;
 
   /** Both may be in any order. Refuses if a backup of the chain is missing. */
@@ -46,6 +47,7 @@ public final class Restore {
     }
     requireOneCluster(chunks.keySet());
     manifest = RestorePoint.of(manifests, chunks.keySet());
+    skipped = RestorePoint.skipped(manifests);
     picks = RunChains.pick(manifest, chunks.keySet());
   }
 
@@ -71,6 +73,11 @@ public final class Restore {
         .map(Manifest.Entry::getName)
         .filter(name -> !name.isEmpty())
         .toList();
+  }
+
+  /** The stamps of the chain's backups that were not given, and whose branches it may lack. */
+  public List<Long> skipped() {
+    return skipped;
   }
 
   public Result into(Remote cluster, Workers workers, Consumer<Moved> progress) {

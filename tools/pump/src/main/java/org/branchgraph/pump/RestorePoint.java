@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Manifest.Entry;
@@ -44,6 +45,25 @@ final class RestorePoint {
     oldestFirst.forEach(manifest -> point.add(manifest, given.contains(manifest)));
     unlisted.stream().filter(Run::getOfBackup).forEach(point::requireSuperseded);
     return point.merged();
+  }
+
+  /**
+   * The stamps of backups that a given one goes on from, and that are not given. They may have had
+   * a later state of some branches, unless all of those were backed up again.
+   */
+  static List<Long> skipped(List<Manifest> manifests) {
+    Set<Long> given = manifests.stream().map(Manifest::getStamp).collect(Collectors.toSet());
+    long lastOfAll =
+        manifests.stream()
+            .filter(backup -> backup.getGlobsList().contains("*"))
+            .mapToLong(Manifest::getStamp)
+            .reduce(0, Math::max);
+    return manifests.stream()
+        .map(Manifest::getSince)
+        .filter(since -> since > lastOfAll && !given.contains(since))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static Manifest implied(Run run) {

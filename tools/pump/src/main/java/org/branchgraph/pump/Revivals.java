@@ -7,8 +7,9 @@ import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 
 /**
- * Keeps a restore to one history. Backups from both sides of a revival may hold two graphs under
- * one stamp, such as a fork point, and their runs do not say which is which.
+ * Keeps a restore to one history. Backups from both sides of a revival, or of a return to a cold
+ * copy, may hold two graphs under one stamp, such as a fork point, and their runs do not say which
+ * is which.
  */
 public final class Revivals {
   private Revivals() {}
@@ -22,8 +23,8 @@ public final class Revivals {
     for (Manifest backup : all) {
       if (all.stream().anyMatch(later -> disowns(later, backup))) {
         throw new IllegalStateException(
-            ("the backup of stamp %s may have commits that a revival gave up; leave it out, or"
-                    + " restore it without those made after the revival")
+            ("the backup of stamp %s may have commits that were lost in a revival, or in a return to a copy of the"
+                    + " folders; leave it out, or restore it without those made after that")
                 .formatted(backup.getStamp()));
       }
     }
@@ -32,15 +33,36 @@ public final class Revivals {
   private static boolean disowns(Manifest later, Manifest backup) {
     long stamp = backup.getStamp();
     return stamp < later.getStamp()
+        && later.getBranchesCount() > 0
+        && hasOwnBranch(backup, later.getBranches(0).getBranch().getCluster())
         && later.getLostStampsMap().entrySet().stream()
             .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue());
+  }
+
+  /** A cluster has no record of the stamps of others' backups, nor of those of mirrors alone. */
+  private static boolean hasOwnBranch(Manifest backup, long cluster) {
+    return backup.getBranchesList().stream()
+        .filter(entry -> !entry.getName().isEmpty() && !entry.hasMirrorOf())
+        .anyMatch(entry -> entry.getBranch().getCluster() == cluster);
+  }
+
+  /** Whether the first pattern is sure to match all that the second does. */
+  private static boolean includes(String wide, String narrow) {
+    String start = new Glob(wide).start();
+    // Only a pattern with a slash matches mirrors.
+    return wide.equals(narrow)
+        || (wide.equals(start + "*")
+            && narrow.startsWith(start)
+            && (wide.contains("/") || !narrow.contains("/")));
   }
 
   private static boolean covers(Manifest later, Manifest backup) {
     Set<String> names =
         later.getBranchesList().stream().map(Manifest.Entry::getName).collect(Collectors.toSet());
     List<Glob> globs = later.getGlobsList().stream().map(Glob::new).toList();
-    return later.getGlobsList().containsAll(backup.getGlobsList())
+    return backup.getGlobsList().stream()
+            .allMatch(
+                narrow -> later.getGlobsList().stream().anyMatch(wide -> includes(wide, narrow)))
         && backup.getBranchesList().stream()
             .filter(entry -> !entry.getName().isEmpty() && !names.contains(entry.getName()))
             .allMatch(

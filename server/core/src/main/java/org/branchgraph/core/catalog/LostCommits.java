@@ -41,7 +41,11 @@ public final class LostCommits {
   }
 
   public static boolean mayBeIn(CatalogView catalog, long stamp) {
-    return ranges(catalog).entrySet().stream()
+    return isIn(ranges(catalog), stamp);
+  }
+
+  public static boolean isIn(Map<Long, Long> ranges, long stamp) {
+    return ranges.entrySet().stream()
         .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue());
   }
 }

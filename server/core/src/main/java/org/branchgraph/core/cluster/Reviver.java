@@ -50,6 +50,7 @@ final class Reviver {
 
   private final Rpc rpc;
   private final Lane lane;
+  private final ClusterClock clock;
   private final CatalogService catalog;
   private final Survey survey;
   private final Hosting hosting;
@@ -57,6 +58,7 @@ final class Reviver {
   Reviver(NodeParts parts, Survey survey, Hosting hosting) {
     rpc = parts.rpc();
     lane = rpc.lane();
+    clock = parts.clock();
     catalog = parts.catalog();
     this.survey = survey;
     this.hosting = hosting;
@@ -237,7 +239,13 @@ final class Reviver {
     if (!group.getRevivedFrom().equals(request.getSurvivor())) {
       catalog
           .successions()
-          .begin(update -> Changes.revive(update, CatalogMachine.GROUP, request.getSurvivor()));
+          .begin(
+              update -> {
+                Changes.revive(update, CatalogMachine.GROUP, request.getSurvivor());
+                // The lost members may have recorded syncs and backups that the survivor never
+                // heard of.
+                LostCommits.noteSent(update, clock.now());
+              });
     }
     return Empty.getDefaultInstance();
   }

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
@@ -52,6 +54,13 @@ final class Copies {
     /** Whether it has commits that a cluster which was restored from its source lacks. */
     boolean isPast(Map<Long, Long> inheritedUntil) {
       return last() > inheritedUntil.getOrDefault(copy.getSource().getCluster(), Long.MAX_VALUE);
+    }
+
+    /** Whether it may have commits that the run's source has lost. */
+    boolean isAheadOf(Run run) {
+      return isPast(run.getInheritedUntilMap())
+          || (isFrom(run.getBranch().getCluster())
+              && LostCommits.isIn(run.getLostStampsMap(), last()));
     }
 
     /**

@@ -17,7 +17,6 @@ import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
@@ -71,7 +70,7 @@ final class ManifestWriter {
     entries.values().forEach(manifest::addBranches);
     Set<String> globs = new LinkedHashSet<>(patterns);
     entries.values().forEach(entry -> globs.remove(entry.getName()));
-    return manifest.addAllGlobs(globs).putAllLostStamps(LostCommits.ranges(catalog));
+    return manifest.addAllGlobs(globs);
   }
 
   List<Branch> mirrors() {

@@ -68,12 +68,19 @@ final class Planner {
   private final Retained retained;
   private final Depths depths;
   private final SentLog log;
+  private final Pauses pauses;
   private final boolean takeOver;
   private final long cluster;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
-  Planner(CatalogView catalog, Retained retained, List<NamedSnapshot> goals, boolean takeOver) {
+  Planner(
+      CatalogView catalog,
+      Retained retained,
+      Pauses pauses,
+      List<NamedSnapshot> goals,
+      boolean takeOver) {
+    this.pauses = pauses;
     this.catalog = catalog;
     this.retained = retained;
     depths = new Depths(catalog);
@@ -143,12 +150,14 @@ final class Planner {
 
   /**
    * A mirror's last stamp stays pinned here, so one that nothing vouches for may be of a lost
-   * history, however old it is. That says nothing of a deleted branch, whose pins go with it.
+   * history, however old it is. A deleted branch's pins go with it, so there the time decides.
    */
   private boolean mayBeAhead(HeldBranch held) {
     long last = held.getPublishedList().getLast();
     Subject subject = find(held.getBranch());
-    return subject == null ? log.denies(last) : !log.vouchesFor(subject.branch, last);
+    return subject == null
+        ? log.denies(last) || pauses.mayHaveLost(last)
+        : !log.vouchesFor(subject.branch, last);
   }
 
   /** Takes the partner to have what the export with that stamp is known to have sent. */
@@ -191,7 +200,12 @@ final class Planner {
         subject.stops.add(subject.goal);
       }
       if (!subject.stops.isEmpty()) {
-        add(2 * depths.of(subject.branch) + 1, Runs.whole(run(subject).setDirect(direct)));
+        Run.Builder run = run(subject).setDirect(direct);
+        if (!direct && !takeOver && subject.goal != 0 && !subject.branch.getMirror()) {
+          // Files tell the source nothing of the mirror, so the partner has to judge.
+          run.putAllLostStamps(pauses.doubtedAfter(start(subject)));
+        }
+        add(2 * depths.of(subject.branch) + 1, Runs.whole(run));
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();

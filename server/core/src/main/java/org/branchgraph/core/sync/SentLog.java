@@ -16,6 +16,7 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.log.Epochs;
 
 /**
  * The stamps that this cluster has sent. If its folders were put back from a copy, a partner may
@@ -29,6 +30,7 @@ final class SentLog {
 
   private final CatalogView catalog;
   private final Retained retained;
+  private final SortedMap<String, Sending> plans;
   private final Supplier<Set<Long>> stops;
 
   /** Every plan with a later stamp is on record. */
@@ -37,7 +39,7 @@ final class SentLog {
   SentLog(CatalogView catalog) {
     this.catalog = catalog;
     retained = new Retained(catalog);
-    SortedMap<String, Sending> plans = catalog.rows(TABLE, "");
+    plans = catalog.rows(TABLE, "");
     stops =
         Suppliers.memoize(
             () ->
@@ -52,7 +54,7 @@ final class SentLog {
             plans.size() < PLANS_KEPT ? 0 : HexFormat.fromHexDigitsToLong(plans.firstKey()));
   }
 
-  static void add(Catalog.Update update, long stamp, SyncPlan plan) {
+  static void add(Catalog.Update update, long stamp, long era, SyncPlan plan) {
     Sending same = update.get(TABLE, key(stamp));
     Sending.Builder sending = same == null ? Sending.newBuilder() : same.toBuilder();
     Set<Long> stops = new TreeSet<>(Set.of(stamp));
@@ -63,8 +65,26 @@ final class SentLog {
     List.copyOf(update.unguarded().rows(TABLE, "").keySet()).reversed().stream()
         .skip(PLANS_KEPT)
         .forEach(old -> update.remove(TABLE, old));
-    update.put(TABLE, key(stamp), sending.addAllStops(stops).build());
+    update.put(
+        TABLE,
+        key(stamp),
+        sending.addAllStops(stops).setEra(era).setVersion(update.version()).build());
     LostCommits.noteSent(update, stamp);
+  }
+
+  /** That of the last plan. Before there was a record, plans left only their pins. */
+  long lastStamp() {
+    return plans.isEmpty()
+        ? SyncPins.newestOwnStamp(catalog)
+        : HexFormat.fromHexDigitsToLong(plans.lastKey());
+  }
+
+  /** Whether the last plan was made in this era of the clock, and this epoch of the catalog. */
+  boolean endsIn(long era) {
+    Sending last = plans.isEmpty() ? null : plans.lastEntry().getValue();
+    return last != null
+        && last.getEra() == era
+        && !Epochs.isOfLater(catalog.version(), last.getVersion());
   }
 
   /** Whether a partner's copy of the branch at this stamp is known to be what this cluster has. */

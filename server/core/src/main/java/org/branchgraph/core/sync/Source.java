@@ -126,10 +126,14 @@ final class Source {
       }
     }
     SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
+    long stamp = ownStamp(catalog, goals);
+    long era = gateway.clock().era();
+    Pauses pauses = Pauses.endedBy(update, stamp, era);
     if (request.getBackup()) {
       planBackup(update, retained, request, mirrored, plan);
+      plan.getManifestBuilder().putAllLostStamps(pauses.ofLostBackups());
     } else {
-      Planner planner = new Planner(catalog, retained, goals, request.getTakeOver());
+      Planner planner = new Planner(catalog, retained, pauses, goals, request.getTakeOver());
       plan.addAllWaves(
           request.hasHoldings()
               ? planner.forPartner(request.getHoldings())
@@ -137,9 +141,8 @@ final class Source {
     }
     SyncPins pins = new SyncPins(update, caller, request.getHoldings());
     plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
-    long stamp = ownStamp(catalog, goals);
     if (stamp != 0) {
-      SentLog.add(update, stamp, plan.build());
+      SentLog.add(update, stamp, era, plan.build());
     }
     return plan.build();
   }

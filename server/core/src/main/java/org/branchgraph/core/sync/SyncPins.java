@@ -83,6 +83,15 @@ final class SyncPins {
     return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
   }
 
+  /** The last stamp of this cluster's clock that is kept for a partner or for files; else 0. */
+  static long newestOwnStamp(CatalogView catalog) {
+    return byPartner(catalog).values().stream()
+        .flatMap(pins -> pins.values().stream())
+        .filter(pin -> catalog.branch(pin.getBranch()) instanceof Branch own && !own.getMirror())
+        .mapToLong(Pin::getStamp)
+        .reduce(0, Math::max);
+  }
+
   /** Whether a run of the branch has ended at the stamp. */
   static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
     return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
@@ -131,12 +140,25 @@ final class SyncPins {
 
   void pin(Run run) {
     int branch = run.getBranch().getId();
+    if (!isForFiles()) {
+      claimOwnerless(branch);
+    }
     String end = !isForFiles() ? BASE : run.getOfBackup() ? BACKUP : EXPORT;
     run.getStopsList().forEach(stop -> put(branch, stop == Runs.stamp(run) ? end : STOP, stop));
     if (run.hasBase() && !Runs.continues(run)) {
       put(run.getBase().getId(), STOP, run.getBaseStamp());
     } else if (run.hasBase()) {
       put(branch, end, run.getBaseStamp());
+    }
+  }
+
+  /** Release 0.2.0 did not record who synced, so that is taken to be whoever does it next. */
+  private void claimOwnerless(int branch) {
+    for (String key : update.unguarded().rows(Table.PINS, branch + infix).keySet()) {
+      Pin pin = update.get(Table.PINS, key);
+      if (pin != null && pin.getTagger().isEmpty()) {
+        update.put(Table.PINS, key, pin.toBuilder().setTagger(caller.user()).build());
+      }
     }
   }
 

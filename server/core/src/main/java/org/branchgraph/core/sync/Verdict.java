@@ -18,7 +18,7 @@ sealed interface Verdict {
   /** The mirror's name belongs to something else. */
   record Clash(String reason) implements Verdict {}
 
-  /** The mirror has moved past its base, and no copy holds that stamp. */
+  /** The mirror has moved past its base, and no copy holds that stamp so far. */
   record Overtaken(String reason) implements Verdict {}
 
   /** Its base is not there yet. */
@@ -32,7 +32,7 @@ sealed interface Verdict {
 
   /** Whether its chunks are worth keeping. */
   default boolean isWanted() {
-    return this instanceof Early || this instanceof Extend || this instanceof Found;
+    return !(this instanceof Published || this instanceof Owed || this instanceof Clash);
   }
 
   static Verdict on(CatalogView catalog, String origin, Run run) {
@@ -43,7 +43,7 @@ sealed interface Verdict {
       return new Clash("'" + name + "' exists and is no mirror; delete it, or sync with --as");
     } else if (mirror != null && !mirror.yieldsTo(run.getBranch(), run.getPredecessorsList())) {
       return new Clash("'" + name + "' mirrors another cluster; delete it, or sync with --as");
-    } else if (mirror != null && mirror.isPast(run.getInheritedUntilMap())) {
+    } else if (mirror != null && mirror.isAheadOf(run)) {
       return new Clash(ahead(name, mirror.last()));
     }
     List<Copies.Held> copies = Copies.bases(catalog, origin, run.getBranch());

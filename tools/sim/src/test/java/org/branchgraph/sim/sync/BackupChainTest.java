@@ -3,6 +3,7 @@ package org.branchgraph.sim.sync;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
@@ -94,7 +95,7 @@ class BackupChainTest {
           Site lab = new Site(world, SimSpec.of(3).named("lab"));
           long before = lab.populate("main", "own", 1);
           lab.remove("main", "own0");
-          sync(home.site, lab);
+          sync(home.site, lab, false);
 
           lab.branch("origin/main").fork("study");
           lab.remove("study", "r0");
@@ -104,13 +105,19 @@ class BackupChainTest {
 
           Site heir = home.restoreAfterFailures(early, "heir");
           heir.populate("main", "since", 1);
-          sync(heir, lab);
+          Graph ahead = lab.graph("origin/main");
+          assertThatThrownBy(() -> sync(heir, lab, false)).hasMessageContaining("--take-over");
+          assertThat(lab.graph("origin/main")).isEqualTo(ahead);
+          sync(heir, lab, true);
+          assertThat(lab.graph("origin/main")).isEqualTo(heir.graph("main"));
+          heir.populate("main", "later", 1);
+          sync(heir, lab, false);
           assertThat(lab.graph("origin/main")).isEqualTo(heir.graph("main"));
         });
   }
 
-  private static void sync(Site from, Site to) {
-    new Pump(from.client.remote(), from.workers, true)
+  private static void sync(Site from, Site to, boolean takeOver) {
+    new Pump(from.client.remote(), from.workers, takeOver)
         .sync(to.client.remote(), "", List.of("main"), 0, moved -> {});
   }
 

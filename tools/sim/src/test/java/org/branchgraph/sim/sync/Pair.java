@@ -66,6 +66,10 @@ final class Pair {
   }
 
   Export export(long since, int chunkSize, String... branches) {
+    return export(pump, since, chunkSize, branches);
+  }
+
+  static Export export(Pump pump, long since, int chunkSize, String... branches) {
     List<ByteString> chunks = new ArrayList<>();
     Pump.Result result =
         pump.export(

@@ -13,7 +13,6 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sets that compete for one mirror, or that come after newer ones. */
 class SetOrderTest {
@@ -37,7 +36,6 @@ class SetOrderTest {
   }
 
   @Test
-  @ExpectedToFail("a waiting set is erased once the mirror passes its base without stopping there")
   void waitingSetIsPublishedThoughACumulativeOnePassedItsBase() {
     Pair.play(
         1,
@@ -51,6 +49,24 @@ class SetOrderTest {
           Pair.Export wednesday = pair.export(monday.stamp(), 0, "main");
 
           List.of(full, wednesday, tuesday, monday).forEach(set -> pair.apply(set.chunks()));
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void refusedSetIsPublishedOnceItsBaseArrives() {
+    Pair.play(
+        1,
+        pair -> {
+          Pair.Export monday = pair.export(0, 0, "main");
+          pair.source.populate("main", "t", 4);
+          Pair.Export tuesday = pair.export(0, 0, "main");
+          pair.source.remove("main", "t1");
+          Pair.Export wednesday = pair.export(monday.stamp(), 2, "main");
+
+          pair.apply(tuesday.chunks());
+          assertThat(pair.apply(wednesday.chunks())).containsExactly(State.REFUSED);
+          pair.apply(monday.chunks());
           pair.assertMirrored("main");
         });
   }

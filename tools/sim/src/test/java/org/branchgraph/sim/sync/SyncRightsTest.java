@@ -31,7 +31,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither end of a sync is a way around a role or a protection. */
 class SyncRightsTest {
@@ -124,7 +123,6 @@ class SyncRightsTest {
   }
 
   @Test
-  @ExpectedToFail("a pin of 0.2.0 names no user, so only an admin may release it")
   void aWritersSyncReleasesThePinThatItSetBeforeTheUpgrade() {
     Pair.play(
         1,

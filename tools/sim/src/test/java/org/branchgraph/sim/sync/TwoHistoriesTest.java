@@ -18,7 +18,6 @@ import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that was put back in time, and a mirror that has what the source lost. */
 class TwoHistoriesTest {
@@ -71,8 +70,103 @@ class TwoHistoriesTest {
 
           assertThatThrownBy(() -> pair.export(lost.stamp(), 0, "main"))
               .hasMessageContaining("without --since");
-          assertThat(pair.apply(pair.export(0, 0, "main").chunks())).isEmpty();
+          assertThat(pair.apply(exportToTakeOver(pair, "main").chunks())).isEmpty();
           pair.assertMirrored("main");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesFromAColdCopyReplaceAMirrorThatIsAheadOnlyWhenTold(boolean whole) {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Pair.Export shared = pair.export(0, 0, "main");
+          pair.apply(shared.chunks());
+          Runnable putBack = coldCopy(pair.source);
+          pair.source.populate("main", "lost", 1);
+          pair.apply(pair.export(shared.stamp(), 0, "main").chunks());
+          Graph lost = pair.target.graph("origin/main");
+          putBack.run();
+          outrunTheRecordOfPlans(pair);
+          Pair.Export later = pair.export(0, 0, "main");
+
+          assertThatThrownBy(() -> pair.apply(later.chunks())).hasMessageContaining("--take-over");
+          assertThat(pair.target.graph("origin/main")).isEqualTo(lost);
+          Pair.Export told = exportToTakeOver(pair, "main");
+          assertThat(pair.apply(told.chunks())).isEmpty();
+          pair.source.populate("main", "new", 1);
+          assertThat(pair.apply(pair.export(whole ? 0 : told.stamp(), 0, "main").chunks()))
+              .isEmpty();
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void filesSinceAStampThatBothHistoriesSentLeaveAMirrorThatIsAhead() {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Pair.Export shared = pair.export(0, 0, "main");
+          pair.apply(shared.chunks());
+          Runnable putBack = coldCopy(pair.source);
+          pair.source.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          putBack.run();
+          Pair.Export later = pair.export(shared.stamp(), 0, "main");
+
+          assertThatThrownBy(() -> pair.apply(later.chunks())).hasMessageContaining("--take-over");
+        });
+  }
+
+  @Test
+  void sourceThatOnlyRestartsIsNeverRefused() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "main", "wet");
+          pair.source.client.deleteBranch("wet");
+          for (int night = 0; night < 40; night++) {
+            pair.source.restartWithClockError(0);
+            pair.source.populate("main", night + "-", 1);
+            Pair.Export whole = pair.export(0, 0, "main");
+            if (night % 10 == 9) {
+              assertThat(pair.apply(whole.chunks())).isEmpty();
+            }
+          }
+          outrunTheRecordOfPlans(pair);
+          pair.source.branch("main").fork("wet");
+          pair.source.populate("wet", "new", 1);
+          pair.sync(0, "wet");
+          pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @Test
+  void backupsFromBothSidesOfAColdCopyAreNeverMixed() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          List<ByteString> all = new ArrayList<>();
+          Manifest shared = backUp(pair, "main", all);
+          Runnable putBack = coldCopy(pair.source);
+          pair.source.populate("main", "lost", 1);
+          pair.source.branch("main").fork("wet");
+          List<ByteString> ofLost = new ArrayList<>();
+          Manifest lost = backUp(pair, "wet", ofLost);
+          putBack.run();
+          Manifest later = backUp(pair, "main", all);
+          ofLost.addAll(all);
+
+          assertThatThrownBy(() -> pair.target.restore(ofLost, List.of(shared, lost, later)))
+              .hasMessageContaining("stamp " + lost.getStamp());
+          pair.target.restore(all, List.of(shared, later));
+          assertThat(pair.target.graph("main")).isEqualTo(pair.source.graph("main"));
         });
   }
 
@@ -156,12 +250,40 @@ class TwoHistoriesTest {
           assertThat(home.digest("wet")).isNotEqualTo(pair.target.digest("origin/wet"));
 
           String[] names = withParent ? new String[] {"main", "wet"} : new String[] {"wet"};
-          Pair.Export whole = pair.export(0, 0, names);
+          Pair.Export unasked = pair.export(0, 0, names);
+          assertThatThrownBy(() -> pair.apply(unasked.chunks()))
+              .hasMessageContaining("--take-over");
+          Pair.Export whole = exportToTakeOver(pair, names);
           assertThat(pair.apply(whole.chunks())).isEmpty();
           pair.assertMirrored(names);
           home.remove("wet", "r1");
           assertThat(pair.apply(pair.export(whole.stamp(), 0, names).chunks())).isEmpty();
           pair.assertMirrored(names);
+        });
+  }
+
+  @Test
+  void exportThatARevivedCatalogNeverHeardOfIsNotBuiltOn() {
+    Pair.play(
+        3,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          Runnable revive = commitThatARevivalLoses(pair);
+          home.branch("main").fork("wet");
+          pair.world.sleep(3000);
+          SimNode survivor = survivor(home);
+          home.cluster.isolate(List.of(survivor));
+          pair.world.sleep(5000);
+          pair.apply(pair.export(0, 0, "main", "wet").chunks());
+          revive.run();
+          assertThat(home.digest("wet")).isNotEqualTo(pair.target.digest("origin/wet"));
+
+          Pair.Export unasked = pair.export(0, 0, "main", "wet");
+          assertThatThrownBy(() -> pair.apply(unasked.chunks()))
+              .hasMessageContaining("--take-over");
+          assertThat(pair.apply(exportToTakeOver(pair, "main", "wet").chunks())).isEmpty();
+          pair.assertMirrored("main", "wet");
         });
   }
 
@@ -194,7 +316,6 @@ class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the patterns of two backups are compared letter for letter")
   void fullBackupAfterARevivalSupersedesOneOfAPattern() {
     Pair.play(
         1,
@@ -216,13 +337,19 @@ class TwoHistoriesTest {
         .manifest();
   }
 
+  private static SimNode survivor(Site home) {
+    SimNode leader =
+        home.cluster.leaderOf(home.cluster.shardOf(home.branch("main"), "root").getId());
+    return home.cluster.node(home.cluster.node(0) == leader ? 1 : 0);
+  }
+
   /** Commits to `main` behind one replica's back; returns what revives its shard from that one. */
   private static Runnable commitThatARevivalLoses(Pair pair) {
     Site home = pair.source;
     int shard = home.cluster.shardOf(home.branch("main"), "root").getId();
     List<SimNode> lost = new ArrayList<>(home.cluster.nodes());
-    SimNode leader = home.cluster.leaderOf(shard);
-    SimNode survivor = lost.remove(lost.getFirst() == leader ? 1 : 0);
+    SimNode survivor = survivor(home);
+    lost.remove(survivor);
     pair.world.sleep(3000);
     home.cluster.replication().hold(shard, survivor.address());
     home.branch("main").write(tx -> tx.set("root", Map.of("lost", true)));
@@ -230,6 +357,7 @@ class TwoHistoriesTest {
       pair.world.sleep(3000);
       lost.forEach(SimNode::crash);
       home.cluster.replication().releaseAll();
+      pair.world.network().heal();
       pair.world.sleep(10_000);
       ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
       lost.forEach(node -> revive.addLost(node.name()));
@@ -306,7 +434,6 @@ class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail("Past the record of plans, a lost branch is not told from a deleted one")
   void mirrorOfALostBranchIsStillRefusedAfterManyOtherPlans() {
     Pair.play(
         1,
@@ -328,6 +455,11 @@ class TwoHistoriesTest {
     for (int i = 0; i < 130; i++) {
       pair.export(0, 0, "main");
     }
+  }
+
+  private static Pair.Export exportToTakeOver(Pair pair, String... branches) {
+    return Pair.export(
+        new Pump(pair.source.client.remote(), pair.source.workers, true), 0, 0, branches);
   }
 
   private static void send(Site from, Pair pair, boolean byFiles, boolean takeOver) {

@@ -1,0 +1,105 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.protobuf.Int64Value;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.LostCommits;
+import org.branchgraph.core.catalog.Table;
+
+/**
+ * The stretches between two plans in which the cluster stopped or its catalog was revived. Only
+ * then can it have gone back in time, so whatever was sent at such a stamp is of a lost history.
+ * Like those of {@link LostCommits}, each range is from above its key up to its value.
+ */
+final class Pauses {
+  private static final Table<Int64Value> TABLE = new Table<>("pause", Int64Value.parser());
+
+  private static final int KEPT = 1024;
+
+  /** Every file of an export has them. */
+  private static final int TOLD_IN_RUNS = 32;
+
+  private final CatalogView catalog;
+  private final NavigableMap<Long, Long> pauses = new TreeMap<>();
+
+  private Pauses(CatalogView catalog) {
+    this.catalog = catalog;
+    catalog
+        .rows(TABLE, "")
+        .forEach((from, to) -> pauses.put(HexFormat.fromHexDigitsToLong(from), to.getValue()));
+  }
+
+  /** Records the one that a plan with this stamp ends, if any. 0 stands for a plan of mirrors. */
+  static Pauses endedBy(Catalog.Update update, long stamp, long era) {
+    Pauses all = new Pauses(update.unguarded());
+    if (LostCommits.isIn(all.pauses, stamp)) {
+      throw UNAVAILABLE.because("another sync or backup has overtaken this one; try again");
+    }
+    SentLog log = new SentLog(update.unguarded());
+    long last = log.lastStamp();
+    if (stamp - 1 > last && !log.endsIn(era)) {
+      all.pauses.put(last, stamp - 1);
+      update.put(TABLE, HexFormat.of().toHexDigits(last), Int64Value.of(stamp - 1));
+      if (all.pauses.size() > KEPT) {
+        update.remove(TABLE, HexFormat.of().toHexDigits(all.pauses.pollFirstEntry().getKey()));
+      }
+    }
+    return all;
+  }
+
+  /** Whether what a partner was sent at this stamp may have commits that this cluster lacks. */
+  boolean mayHaveLost(long stamp) {
+    return LostCommits.isIn(doubted(KEPT), stamp);
+  }
+
+  /** As {@link #mayHaveLost}, for a partner to judge by. Revivals of shards are included. */
+  Map<Long, Long> doubtedAfter(long stamp) {
+    Map<Long, Long> later = new TreeMap<>();
+    withRevivals(doubted(TOLD_IN_RUNS))
+        .forEach(
+            (from, to) -> {
+              if (to > stamp) {
+                later.merge(Math.max(from, stamp), to, Math::max);
+              }
+            });
+    return later;
+  }
+
+  /** The stamps of backups that a later one must not be mixed with. */
+  Map<Long, Long> ofLostBackups() {
+    // Earlier releases kept no record, so the first pause may have their backups in it.
+    long recordedAfter = Figure.REMAINS_SINCE.in(catalog);
+    Map<Long, Long> certain = new TreeMap<>();
+    pauses.forEach(
+        (from, to) -> {
+          if (recordedAfter != 0 && to > recordedAfter) {
+            certain.put(Math.max(from, recordedAfter), to);
+          }
+        });
+    return withRevivals(certain);
+  }
+
+  /** So many pauses, of which the oldest then stands for all the time before it. */
+  private Map<Long, Long> doubted(int most) {
+    NavigableMap<Long, Long> ranges = new TreeMap<>();
+    pauses.descendingMap().entrySet().stream()
+        .limit(most)
+        .forEach(pause -> ranges.put(pause.getKey(), pause.getValue()));
+    if (ranges.size() == most) {
+      ranges.put(0L, ranges.pollFirstEntry().getValue());
+    }
+    return ranges;
+  }
+
+  private Map<Long, Long> withRevivals(Map<Long, Long> ranges) {
+    LostCommits.ranges(catalog).forEach((from, to) -> ranges.merge(from, to, Math::max));
+    return ranges;
+  }
+}
