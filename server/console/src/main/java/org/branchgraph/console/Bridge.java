@@ -91,7 +91,9 @@ final class Bridge {
   private <Q extends Message, R extends Message> Response call(
       MethodDescriptor<Q, R> method, String token, InputStream body) throws IOException {
     Q blank = method.parseRequest(InputStream.nullInputStream());
-    return json(200, backend.call(method, token, parse(body, blank)));
+    Message reply = backend.call(method, token, parse(body, blank));
+    // A node leaves lists encoded, as unknown fields, which JSON would omit.
+    return json(200, reply.getParserForType().parseFrom(reply.toByteString()));
   }
 
   private Response read(String token, InputStream body) throws IOException {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Prop;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -15,7 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Entities as users see them, whatever mix of creation image and overrides they are stored as. */
 public final class Entities {
+  private static final int PROP_OVERHEAD_BYTES = 300;
+
   private Entities() {}
+
+  /** About how much of the heap the state takes. */
+  public static long weight(EntityState state) {
+    return state.getPropsList().stream().mapToLong(Entities::weight).sum();
+  }
+
+  static long weight(Prop prop) {
+    long growth = prop.getValue().hasText() ? Pages.TEXT_GROWTH : 1;
+    return PROP_OVERHEAD_BYTES + growth * prop.getSerializedSize();
+  }
 
   /** The records of the entity's type, props and content, and of its being kept. */
   public static Span body(String id) {

@@ -6,9 +6,8 @@ import java.util.List;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
-import org.branchgraph.core.graph.LinkProps;
+import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.net.Protos;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +24,17 @@ public final class Nans {
     if (value == null || value.isEmpty()) {
       return value;
     }
-    List<Prop> props = Protos.parse(LinkProps.parser(), value).getPropsList();
-    return anyIn(props) ? Records.linkValue(canonical(props)) : value;
+    List<Prop> props = Records.packedLinkProps(value);
+    return props.stream()
+            .map(Prop::getValue)
+            .anyMatch(each -> isNan(each) || PackedLists.isList(each))
+        ? Records.linkValue(canonical(props))
+        : value;
   }
 
   static EntityState canonical(EntityState state) {
     List<Prop> props = state.getPropsList();
-    return anyIn(props)
+    return props.stream().map(Prop::getValue).anyMatch(Nans::isNan)
         ? state.toBuilder().clearProps().addAllProps(canonical(props)).build()
         : state;
   }
@@ -41,24 +44,12 @@ public final class Nans {
         props, prop -> prop.toBuilder().setValue(canonical(prop.getValue())).build());
   }
 
+  /** A packed list is canonical already. */
   static Value canonical(Value value) {
-    if (!value.hasList()) {
-      return isIn(value) ? CANONICAL : value;
-    }
-    Value.Builder list = value.toBuilder();
-    list.getListBuilder()
-        .clearValues()
-        .addAllValues(Lists.transform(value.getList().getValuesList(), Nans::canonical));
-    return list.build();
+    return isNan(value) ? CANONICAL : value;
   }
 
-  private static boolean anyIn(List<Prop> props) {
-    return props.stream().anyMatch(prop -> isIn(prop.getValue()));
-  }
-
-  private static boolean isIn(Value value) {
-    return value.hasList()
-        ? value.getList().getValuesList().stream().anyMatch(Nans::isIn)
-        : Double.isNaN(value.getReal());
+  private static boolean isNan(Value value) {
+    return Double.isNaN(value.getReal());
   }
 }

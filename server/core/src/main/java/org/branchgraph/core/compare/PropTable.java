@@ -35,7 +35,6 @@ final class PropTable {
   private static final long PAGE_MILLIS = 3000;
   private static final int BRANCHES_AT_ONCE = 64;
   private static final long READ_BYTES_MAX = 64 << 20;
-  private static final int PROP_OVERHEAD_BYTES = 130;
 
   private final Gateway gateway;
   private final Snapshots snapshots;
@@ -98,7 +97,9 @@ final class PropTable {
                       // Handed over only now, or a large branch's two accounts would crowd each
                       // other.
                       rows.forEach(
-                          row -> row.getPropsList().forEach(prop -> results.add(weight(prop))));
+                          row ->
+                              row.getPropsList()
+                                  .forEach(prop -> results.add(Entities.weight(prop))));
                       return rows;
                     }
                   }));
@@ -134,7 +135,8 @@ final class PropTable {
           (span, page) -> {
             deadline
                 .account()
-                .cover(Pages.DECODED_GROWTH * (long) page.getRecords().size(), deadline);
+                .cover(
+                    (Pages.COPIES + Pages.TEXT_GROWTH) * (long) page.getRecords().size(), deadline);
             Pages.versions(page).forEach(body::add);
           });
       row.setFound(body.finish() != null);
@@ -144,12 +146,8 @@ final class PropTable {
     return rows;
   }
 
-  private static long weight(Prop prop) {
-    return PROP_OVERHEAD_BYTES + 2L * prop.getSerializedSize();
-  }
-
   private static void count(Prop prop, LongAdder bytes, Deadline deadline) {
-    deadline.account().take(weight(prop), deadline);
+    deadline.account().take(Entities.weight(prop), deadline);
     bytes.add(prop.getSerializedSize());
     if (bytes.sum() > READ_BYTES_MAX) {
       throw INVALID_ARGUMENT.because(

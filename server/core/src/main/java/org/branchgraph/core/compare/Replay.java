@@ -20,6 +20,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -57,6 +58,7 @@ final class Replay {
   private long reached;
   private long liveBytes;
   private long revisionsBytes;
+  private long statesWeight;
   private boolean cut;
 
   Replay(Gateway gateway, String id, long before, int versionsMax) {
@@ -95,7 +97,7 @@ final class Replay {
         take(layer, branch, List.copyOf(record), commits, deadline);
       }
       span = Spans.after(span, page);
-      deadline.account().cover(Pages.COPIES * (liveBytes + commits.bytes()), deadline);
+      deadline.account().cover(weight(commits) + page.bytes(), deadline);
     }
     commits.keepAtMost(Math.max(2, STATES_BYTES / (1 + liveBytes + commits.bytes())));
     return commits;
@@ -171,21 +173,23 @@ final class Replay {
       long next = requireNonNullElse(byStamp.higherKey(stamp), afterLast);
       if (wasSpared(catalog, branch, stamp, next)) {
         deadline.giveWay(DOING);
-        // Neighbouring revisions share a state.
-        deadline
-            .account()
-            .cover(
-                Pages.DECODED_GROWTH * (liveBytes + revisionsBytes / 2) + commits.bytes(),
-                deadline);
+        long nextState = Pages.TEXT_GROWTH * Math.min(liveBytes, Limits.PROPS_BYTES_MAX);
+        deadline.account().cover(weight(commits) + nextState, deadline);
         note(branch, stamp);
       }
       if (stamp == commits.floor()) {
         newestFirst.clear();
         revisionsBytes = 0;
+        statesWeight = state == null ? 0 : Entities.weight(state);
         cut = false;
         reached = next;
       }
     }
+  }
+
+  /** How much of the heap the replay holds. Neighbouring revisions share a state. */
+  private long weight(NewestCommits commits) {
+    return liveBytes + commits.bytes() + statesWeight;
   }
 
   private void apply(Version version) {
@@ -222,8 +226,11 @@ final class Replay {
               .setChange(change)
               .build());
       revisionsBytes += newestFirst.getFirst().getSerializedSize();
+      statesWeight += Entities.weight(change.getAfter());
       while (newestFirst.size() > (revisionsBytes > REVISIONS_BYTES ? 1 : versionsMax)) {
-        revisionsBytes -= newestFirst.removeLast().getSerializedSize();
+        Revision oldest = newestFirst.removeLast();
+        revisionsBytes -= oldest.getSerializedSize();
+        statesWeight -= Entities.weight(oldest.getChange().getBefore());
         cut = true;
       }
     }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.graph;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -10,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Folds an entity's live records, in key order, without keeping its props: they go to a visitor, in
- * no particular order. So it can take an entity that is larger than memory.
+ * no particular order. So it can take an entity that is larger than memory. Lists stay {@linkplain
+ * PackedLists packed}.
  */
 public final class Body {
   private final Consumer<Prop> visitor;
 
   /** The header's props that no record has replaced so far. */
-  private final Map<String, Prop> created = new LinkedHashMap<>();
+  private final Map<String, ByteString> created = new LinkedHashMap<>();
 
   private final EntityState.Builder rest = EntityState.newBuilder();
   private boolean exists;
@@ -31,8 +33,8 @@ public final class Body {
   public boolean add(Version record) {
     switch (Keys.part(record.getKey())) {
       case HEADER -> {
-        Header header = Protos.parse(Header.parser(), record.getValue());
-        header.getPropsList().forEach(prop -> created.put(prop.getName(), prop));
+        PackedHeader header = Records.packedHeader(record.getValue());
+        header.getPropsList().forEach(prop -> created.put(prop.getName(), prop.getValue()));
         rest.setType(header.getType());
         exists = true;
       }
@@ -53,17 +55,17 @@ public final class Body {
       rest.setKept(true);
       return true;
     }
-    Prop prop = Records.prop(record);
-    boolean replaces = created.remove(prop.getName()) != null;
+    String name = Keys.rest(record.getKey()).getFirst();
+    boolean replaces = created.remove(name) != null;
     if (!record.getValue().isEmpty()) {
-      visit(prop);
+      visit(name, record.getValue());
     }
     return replaces || !record.getValue().isEmpty();
   }
 
   /** Visits the remaining props, and returns all but the props; null if there is no such entity. */
   public EntityState.@Nullable Builder finish() {
-    created.values().forEach(this::visit);
+    created.forEach(this::visit);
     created.clear();
     return exists ? rest : null;
   }
@@ -73,7 +75,8 @@ public final class Body {
     return new PropsSize(propBytes, propCount);
   }
 
-  private void visit(Prop prop) {
+  private void visit(String name, ByteString value) {
+    Prop prop = Records.packedProp(name, value);
     propBytes += PropsSize.bytesOf(prop);
     propCount++;
     visitor.accept(prop);

@@ -15,7 +15,10 @@ public final class Pages {
   /** How often a record is in memory at once on its way to a client. */
   public static final int COPIES = 3;
 
-  /** Records take about so many times their size once their props are decoded. */
+  /** Text takes up to so many times its size once it is decoded. */
+  public static final int TEXT_GROWTH = 2;
+
+  /** Records take about so many times their size once their props and lists are decoded. */
   public static final int DECODED_GROWTH = 8;
 
   private Pages() {}

@@ -2,7 +2,6 @@ package org.branchgraph.core.graph;
 
 import java.util.Collection;
 import org.branchgraph.api.Prop;
-import org.branchgraph.api.Value;
 
 /** What an entity's or a link's props count toward their limits. */
 public record PropsSize(long bytes, long count) {
@@ -12,7 +11,7 @@ public record PropsSize(long bytes, long count) {
     long bytes = 0;
     long count = 0;
     for (Prop prop : props) {
-      if (prop.getValue().getKindCase() != Value.KindCase.KIND_NOT_SET) {
+      if (!Values.isMissing(prop.getValue())) {
         bytes += bytesOf(prop);
         count++;
       }

@@ -115,11 +115,22 @@ public final class Records {
     return LinkProps.newBuilder().addAllProps(tidy(props)).build().toByteString();
   }
 
-  /** The link that a live record of either direction stands for. */
+  /** The props in a link's value, with their lists {@linkplain PackedLists packed}. */
+  public static List<Prop> packedLinkProps(ByteString value) {
+    return Protos.parse(PackedLinkProps.parser(), value).getPropsList().stream()
+        .map(prop -> packedProp(prop.getName(), prop.getValue()))
+        .toList();
+  }
+
+  static Prop packedProp(String name, ByteString value) {
+    return Prop.newBuilder().setName(name).setValue(PackedLists.decode(value)).build();
+  }
+
+  /** The link that a live record of either direction stands for, with its lists packed. */
   public static Link link(Version version) {
     Link.Builder link = Keys.link(version.getKey());
     if (!version.getValue().isEmpty()) {
-      link.addAllProps(Protos.parse(LinkProps.parser(), version.getValue()).getPropsList());
+      link.addAllProps(packedLinkProps(version.getValue()));
     }
     return link.build();
   }
@@ -138,12 +149,9 @@ public final class Records {
     return entity(Pages.of(records, ByteString.EMPTY));
   }
 
-  /** The override that a live prop record stands for. */
+  /** The override that a live prop record stands for, with a list packed. */
   public static Prop prop(Version version) {
-    return Prop.newBuilder()
-        .setName(Keys.rest(version.getKey()).getFirst())
-        .setValue(Protos.parse(Value.parser(), version.getValue()))
-        .build();
+    return packedProp(Keys.rest(version.getKey()).getFirst(), version.getValue());
   }
 
   public static Map<String, Value> byName(List<Prop> props) {
@@ -156,7 +164,7 @@ public final class Records {
   public static Collection<Prop> tidy(List<Prop> props) {
     SortedMap<String, Prop> byName = new TreeMap<>();
     for (Prop prop : props) {
-      if (prop.getValue().getKindCase() == Value.KindCase.KIND_NOT_SET) {
+      if (Values.isMissing(prop.getValue())) {
         byName.remove(prop.getName());
       } else {
         byName.put(prop.getName(), prop);

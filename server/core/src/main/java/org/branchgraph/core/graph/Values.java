@@ -48,7 +48,7 @@ public final class Values {
   }
 
   public static boolean isMissing(Value value) {
-    return value.getKindCase() == Value.KindCase.KIND_NOT_SET;
+    return value.getKindCase() == Value.KindCase.KIND_NOT_SET && !PackedLists.isList(value);
   }
 
   public static boolean isNumber(Value value) {

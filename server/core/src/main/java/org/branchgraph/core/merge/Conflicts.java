@@ -12,8 +12,8 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.LinkProps;
-import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.graph.PackedLists;
+import org.branchgraph.core.graph.Records;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the places where the two sides disagree, in words. */
@@ -161,7 +161,7 @@ final class Conflicts {
     }
     return link == null
         ? ABSENT
-        : Protos.parse(LinkProps.parser(), link).getPropsList().stream()
+        : Records.packedLinkProps(link).stream()
             .map(prop -> prop.getName() + ": " + text(prop.getValue()))
             .collect(Collectors.joining(", ", "{", "}"));
   }
@@ -173,8 +173,13 @@ final class Conflicts {
       case REAL -> Double.toString(value.getReal());
       case TEXT -> value.equals(Bases.UNCLEAR_VALUE) ? UNCLEAR : '"' + value.getText() + '"';
       case DATA -> value.getData().size() + " bytes";
-      case LIST -> Lists.transform(value.getList().getValuesList(), Conflicts::text).toString();
-      case KIND_NOT_SET -> ABSENT;
+      case LIST, KIND_NOT_SET ->
+          PackedLists.isList(value)
+              ? PackedLists.elements(value)
+                  .limit(CHARACTERS_MAX)
+                  .map(Conflicts::text)
+                  .collect(Collectors.joining(", ", "[", "]"))
+              : ABSENT;
     };
   }
 }

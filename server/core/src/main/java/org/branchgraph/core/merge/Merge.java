@@ -12,12 +12,14 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Uncollected;
@@ -330,15 +332,16 @@ final class Merge {
     }
   }
 
-  /** The entities are decoded for each side, and their contents are copied one by one. */
+  /** The states of all three sides are held, while props and contents are copied one by one. */
   private static long weightOfDeciding(Difference.Slice changes) {
-    long states = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
-    long content =
-        changes.entities().stream()
-            .mapToLong(each -> each.getAfter().getContentSize())
-            .max()
-            .orElse(0);
-    return COPIES * (states + content);
+    long states = 0;
+    long largest = 0;
+    for (EntityChange change : changes.entities()) {
+      EntityState after = change.getAfter();
+      states += 3 * Math.max(Entities.weight(change.getBefore()), Entities.weight(after));
+      largest = Math.max(largest, Math.max(after.getSerializedSize(), after.getContentSize()));
+    }
+    return states + COPIES * largest;
   }
 
   private Side side(Supplier<View> view) {

@@ -22,6 +22,7 @@ import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
@@ -237,8 +238,10 @@ final class Reroutes {
           Stream.of(value.getReal())
               .filter(Double::isFinite)
               .map(real -> plain(BigDecimal.valueOf(real).toPlainString()));
-      case LIST -> value.getList().getValuesList().stream().flatMap(Reroutes::ids);
-      default -> Stream.of();
+      default ->
+          PackedLists.isList(value)
+              ? PackedLists.elements(value).flatMap(Reroutes::ids)
+              : Stream.of();
     };
   }
 

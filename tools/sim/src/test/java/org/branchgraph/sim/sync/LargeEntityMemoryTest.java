@@ -15,14 +15,12 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One entity cannot be split, so a heap that took it must also serve it. */
 class LargeEntityMemoryTest {
   private static final int MIB = 1 << 20;
 
   @Test
-  @ExpectedToFail("a merge reckons five copies of both states and the content")
   void aLargeEntityIsMergedOnASmallHeap() {
     play(
         256 * MIB,
@@ -40,7 +38,6 @@ class LargeEntityMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("a history reckons eight times its states, and holds the parent's too")
   void theLastRevisionOfALargeEntityIsListedOnAFork() {
     play(
         512 * MIB,
