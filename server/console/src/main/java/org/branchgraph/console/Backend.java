@@ -1,8 +1,9 @@
 package org.branchgraph.console;
 
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
+import org.branchgraph.core.runtime.Account;
 
 /**
  * What the console needs of a node. Any thread may call; the methods block, and refuse by throwing
@@ -13,6 +14,11 @@ public interface Backend {
 
   <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request);
 
-  /** Answers one request in a session of its own, which ends with the reply. */
-  Reply ask(String token, Request request);
+  /** Answers one request in a session of its own, which ends with the encoded {@code Replies}. */
+  ByteString ask(String token, Request request);
+
+  /** Draws on the node's memory until the account is closed. */
+  default Account reserve(long bytes) {
+    return Account.UNMETERED;
+  }
 }

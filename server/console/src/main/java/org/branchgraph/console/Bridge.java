@@ -11,8 +11,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.grpc.MethodDescriptor;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -21,10 +24,12 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.Problem;
+import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
 
 /**
@@ -34,6 +39,10 @@ import org.branchgraph.core.runtime.Failure;
 final class Bridge {
   private static final int REQUEST_BYTES_MAX = 1 << 20;
   private static final int CALLS_AT_ONCE_MAX = 32;
+
+  /** A reply takes up to so many times its size while it is decoded and printed. */
+  private static final int JSON_GROWTH = 20;
+
   private static final String READ = "Read";
 
   private static final Map<String, MethodDescriptor<? extends Message, ? extends Message>> CALLS =
@@ -92,8 +101,10 @@ final class Bridge {
       MethodDescriptor<Q, R> method, String token, InputStream body) throws IOException {
     Q blank = method.parseRequest(InputStream.nullInputStream());
     Message reply = backend.call(method, token, parse(body, blank));
-    // A node leaves lists encoded, as unknown fields, which JSON would omit.
-    return json(200, reply.getParserForType().parseFrom(reply.toByteString()));
+    try (Account unused = reserveFor(reply.getSerializedSize())) {
+      // A node leaves lists encoded, as unknown fields, which JSON would omit.
+      return json(200, reply.getParserForType().parseFrom(reply.toByteString()));
+    }
   }
 
   private Response read(String token, InputStream body) throws IOException {
@@ -103,8 +114,15 @@ final class Bridge {
       throw INVALID_ARGUMENT.because("Read takes begin, one of get, links and scan, and no edits");
     }
     // `last` makes it a reader's transaction, so looking at garbage does not rescue it.
-    Reply reply = backend.ask(token, request.toBuilder().setLast(true).build());
-    return reply.hasProblem() ? refusal(reply.getProblem()) : json(200, reply);
+    ByteString replies = backend.ask(token, request.toBuilder().setLast(true).build());
+    try (Account unused = reserveFor(replies.size())) {
+      Reply reply = Replies.parseFrom(replies).getReplies(0);
+      return reply.hasProblem() ? refusal(reply.getProblem()) : json(200, reply);
+    }
+  }
+
+  private Account reserveFor(long replyBytes) {
+    return backend.reserve(JSON_GROWTH * replyBytes);
   }
 
   @SuppressWarnings("unchecked") // A message's builder builds messages of its class.
@@ -137,7 +155,10 @@ final class Bridge {
   }
 
   private static Response json(int status, Message message) throws IOException {
-    return new Response(
-        status, "application/json", ByteString.copyFromUtf8(PRINTER.print(message)));
+    ByteString.Output body = ByteString.newOutput();
+    try (Writer writer = new BufferedWriter(new OutputStreamWriter(body, UTF_8))) {
+      PRINTER.appendTo(message, writer);
+    }
+    return new Response(status, "application/json", body.toByteString());
   }
 }

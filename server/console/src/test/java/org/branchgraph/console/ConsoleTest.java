@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
+import org.branchgraph.api.Revisions;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.PackedLists;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +25,7 @@ class ConsoleTest {
 
   private final List<Object> passedOn = new ArrayList<>();
   private final Bridge bridge = new Bridge(new Recorder());
+  private Object reply;
 
   private final class Recorder implements Backend {
     @Override
@@ -32,13 +38,18 @@ class ConsoleTest {
     @Override
     public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request) {
       passedOn.add(request);
-      return method.parseResponse(new ByteArrayInputStream(new byte[0]));
+      @SuppressWarnings("unchecked") // A test sets the reply of the method that it calls.
+      R set = (R) reply;
+      return set != null ? set : method.parseResponse(new ByteArrayInputStream(new byte[0]));
     }
 
     @Override
-    public Reply ask(String token, Request request) {
+    public ByteString ask(String token, Request request) {
       passedOn.add(request);
-      return Reply.newBuilder().setSnapshot(request.getBegin().getAt()).build();
+      return Replies.newBuilder()
+          .addReplies(Reply.newBuilder().setSnapshot(request.getBegin().getAt()))
+          .build()
+          .toByteString();
     }
   }
 
@@ -47,6 +58,23 @@ class ConsoleTest {
     Response response = post("Read", TOKEN, "{'begin': {'at': '9223372036854775807'}, 'get': {}}");
     assertThat(response.body().toStringUtf8()).contains("\"snapshot\":\"9223372036854775807\"");
     assertThat(((Request) passedOn.getFirst()).getLast()).isTrue();
+  }
+
+  @Test
+  void showsAListThatTheNodeLeftEncoded() throws IOException {
+    Value.Builder list = Value.newBuilder();
+    list.getListBuilder().addValuesBuilder().setText("Aare");
+    Revisions.Builder history = Revisions.newBuilder();
+    history
+        .addRevisionsBuilder()
+        .getChangeBuilder()
+        .getAfterBuilder()
+        .addPropsBuilder()
+        .setValue(PackedLists.decode(list.build().toByteString()));
+    reply = history.build();
+
+    assertThat(post("History", TOKEN, "{}").body().toStringUtf8())
+        .contains("{\"list\":{\"values\":[{\"text\":\"Aare\"}]}}");
   }
 
   @Test

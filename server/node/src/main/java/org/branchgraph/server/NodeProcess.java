@@ -139,6 +139,7 @@ public final class NodeProcess {
         tls,
         node.frontends().getFirst(),
         node.tokenChecks(),
+        node.heap(),
         metrics,
         node::isReady);
   }

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.branchgraph.console.Response;
@@ -128,7 +129,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body().asReadOnlyByteBuffer()));
+            Unpooled.wrappedBuffer(
+                response.body().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
     response.headers().forEach(message.headers()::set);
     message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.type());
     HttpUtil.setContentLength(message, response.body().size());

@@ -31,6 +31,7 @@ import org.branchgraph.console.Console;
 import org.branchgraph.console.Response;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.transport.Lobby;
 import org.jspecify.annotations.Nullable;
 
@@ -59,14 +60,15 @@ public final class WebServer implements AutoCloseable {
       @Nullable TlsIdentity identity,
       Frontend frontend,
       Frontend tokenChecks,
+      HeapBudget heap,
       Metrics metrics,
       BooleanSupplier ready)
       throws IOException {
     this(
         address,
         identity,
-        new LaneBackend(frontend),
-        new LaneBackend(tokenChecks),
+        new LaneBackend(frontend, heap),
+        new LaneBackend(tokenChecks, heap),
         metrics::scrape,
         ready);
   }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 
 import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.console.Backend;
@@ -105,8 +107,11 @@ class WebServerTest {
     }
 
     @Override
-    public Reply ask(String token, Request request) {
-      return Reply.newBuilder().setId(request.getId()).build();
+    public ByteString ask(String token, Request request) {
+      return Replies.newBuilder()
+          .addReplies(Reply.newBuilder().setId(request.getId()))
+          .build()
+          .toByteString();
     }
   }
 }

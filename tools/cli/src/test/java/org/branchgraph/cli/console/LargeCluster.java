@@ -2,6 +2,7 @@ package org.branchgraph.cli.console;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,7 +17,6 @@ import org.branchgraph.api.ListPartnersRequest;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.PartnerList;
 import org.branchgraph.api.Pass;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
@@ -43,7 +43,7 @@ final class LargeCluster implements Backend {
   }
 
   @Override
-  public Reply ask(String token, Request request) {
+  public ByteString ask(String token, Request request) {
     throw UNAVAILABLE.because("there is no graph");
   }
 
