@@ -4,8 +4,10 @@
 
 **Cause.** `Ancestry.hasCommit` read every version to learn whether there is one, and `check` bounded their number but not their bytes.
 
-**Fix.** The merge reads only newest versions, since remains name the commit before the sweep. `check` takes fewer versions of each record on a page that a replica has no room for.
+**Fix.** The merge reads only newest versions, since remains name the commit before the sweep. A page of `check` may end inside a record, and the next goes on below the oldest stamp that was compared.
 
-**Cost.** On such a page, older versions are not compared between replicas.
+**Tried first.** Taking fewer versions of each record where a replica had no room. That let `check` say ok over damage in the older ones, as it already did beyond 100,000 versions.
 
-**Test.** `MergeProgressTest.recordWithAVastHistoryStopsNeitherAMergeNorACheck`.
+**Cost.** `check` takes as long as the history is large.
+
+**Test.** `MergeProgressTest.recordWithAVastHistoryStopsNeitherAMergeNorACheck`, `CompareTest.checkFindsDamageBelowAVastHistory`.

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -290,5 +291,12 @@ public final class Delta {
       }
     }
     return stretches;
+  }
+
+  /** Whether a scan of the history with these limits may have left out older ones of the record. */
+  static boolean mayBeCut(Collection<Version> record, int versionsMax, int historyBytes) {
+    return record.size() >= versionsMax
+        || (record.size() > 1
+            && record.stream().mapToLong(NewestCommits::weight).sum() >= historyBytes);
   }
 }

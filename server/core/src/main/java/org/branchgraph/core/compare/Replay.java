@@ -125,7 +125,7 @@ final class Replay {
           commits.add(stamp, copyOf(version));
         }
       }
-      if (!mayBeCut(versions)) {
+      if (!Delta.mayBeCut(versions, versionsMax, RECORD_BYTES)) {
         return;
       } else if (stamp < newest) {
         commits.foldUpTo(stamp);
@@ -135,12 +135,6 @@ final class Replay {
       versions =
           Pages.versions(page(layer, last.getStamp() - 1, Spans.of(last.getKey()), deadline));
     }
-  }
-
-  private boolean mayBeCut(List<Version> versions) {
-    return versions.size() >= versionsMax
-        || (versions.size() > 1
-            && versions.stream().mapToLong(NewestCommits::weight).sum() >= RECORD_BYTES);
   }
 
   /** A slice would keep its whole page alive. */

@@ -6,9 +6,13 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,13 +50,29 @@ final class ReplicaCheck {
   private static final int BYTES_PER_MILLI = 4096;
   private static final int PAGE_BYTES = 2 << 20;
 
-  /** Of one record, the newest. A page cannot end inside a record, and must fit in memory. */
-  private static final int VERSIONS_MAX = 100_000;
+  /** Of a page, and so of one record, whose older versions are left to the next page. */
+  private static final int VERSIONS_MAX = 10_000;
 
-  private static final int LARGE_VERSIONS_MAX = 256;
+  /**
+   * The end of a page: the versions of this key from this stamp up are still in it. With {@link
+   * Long#MAX_VALUE}, none is.
+   */
+  private record End(ByteString key, long stamp) {
+    static final Comparator<End> ORDER =
+        Comparator.comparing(End::key, Spans.ORDER)
+            .thenComparing(End::stamp, Comparator.reverseOrder());
+
+    static End before(ByteString key) {
+      return new End(key, Long.MAX_VALUE);
+    }
+
+    boolean leavesOut(Version version) {
+      return ORDER.compare(new End(version.getKey(), version.getStamp()), this) > 0;
+    }
+  }
 
   /** What each node that answered holds, up to where all of them got. */
-  private record Copies(Map<String, Set<Version>> byNode, ByteString resume) {
+  private record Copies(Map<String, Set<Version>> byNode, End end) {
     Set<Version> disputed() {
       Set<Version> disputed = new LinkedHashSet<>();
       for (Set<Version> one : byNode.values()) {
@@ -76,15 +96,39 @@ final class ReplicaCheck {
     this.branch = branch;
   }
 
+  /** A rest that begins inside a record carries the oldest stamp that has been compared. */
   CheckPage page(Range range, Deadline deadline) {
     Span span = Ranges.span(range);
-    Copies copies = readFitting(span, deadline);
+    long compared = range.getCarry().isEmpty() ? 0 : Sum.parse(range.getCarry()).low();
+    if (compared > 0 && Keys.isRecord(span.getFrom())) {
+      Span record = Spans.of(span.getFrom());
+      End end = compare(record, Math.min(compared - 1, layer.stamp()), deadline);
+      if (end.key().equals(span.getFrom())) {
+        return restFrom(end, range);
+      } else if (Spans.ORDER.compare(record.getTo(), span.getTo()) >= 0) {
+        return result.build();
+      }
+      span = Spans.between(record.getTo(), span.getTo());
+    }
+    End end = compare(span, layer.stamp(), deadline);
+    return end.key().equals(span.getTo()) ? result.build() : restFrom(end, range);
+  }
+
+  private CheckPage restFrom(End end, Range range) {
+    boolean inside = end.stamp() != Long.MAX_VALUE;
+    ByteString carry = inside ? new Sum(0, end.stamp()).toBytes() : ByteString.EMPTY;
+    return result.setRest(range.toBuilder().setFrom(end.key()).setCarry(carry)).build();
+  }
+
+  /** Compares one page of the versions up to the stamp. */
+  private End compare(Span span, long stamp, Deadline deadline) {
+    Copies copies = readFitting(span, stamp, deadline);
     Set<Version> disputed = copies.disputed();
     if (!disputed.isEmpty()) {
       // Pruning reaches the replicas at different times. After a barrier, all have caught up.
-      Copies again = read(span, snapshots.settle(List.of(branch), deadline), deadline);
+      Copies again = read(span, stamp, snapshots.settle(List.of(branch), deadline), deadline);
       disputed.retainAll(again.disputed());
-      copies = Spans.ORDER.compare(end(span, again), end(span, copies)) < 0 ? again : copies;
+      copies = End.ORDER.compare(again.end(), copies.end()) < 0 ? again : copies;
     }
     for (Version version : disputed) {
       List<String> holders =
@@ -99,28 +143,31 @@ final class ReplicaCheck {
         report(version, "does not match its hash");
       }
     }
-    if (!copies.resume().isEmpty()) {
-      result.setRest(range.toBuilder().setFrom(copies.resume()));
-    }
-    return result.build();
+    return copies.end();
   }
 
-  /** Takes fewer versions of each record while a replica has no room for them. */
-  private Copies readFitting(Span span, Deadline deadline) {
+  /** Takes one version at a time if there is no room for two. */
+  private Copies readFitting(Span span, long stamp, Deadline deadline) {
     while (true) {
       try {
-        return read(span, layer.settledAt(), deadline);
+        return read(span, stamp, layer.settledAt(), deadline);
       } catch (Failure failure) {
         if (failure.kind() != INVALID_ARGUMENT || versionsMax == 1) {
           throw failure;
         }
-        versionsMax = Math.max(1, Math.min(versionsMax / 16, LARGE_VERSIONS_MAX));
+        versionsMax = 1;
       }
     }
   }
 
-  private Copies read(Span span, long settledAt, Deadline deadline) {
-    ScanSpec.Builder spec = layer.spec(versionsMax, true).setSettledAt(settledAt).setHistory(true);
+  private Copies read(Span span, long stamp, long settledAt, Deadline deadline) {
+    ScanSpec.Builder spec =
+        layer
+            .spec(versionsMax, true)
+            .setStamp(stamp)
+            .setSettledAt(settledAt)
+            .setHistory(true)
+            .setHistoryBytes(PAGE_BYTES);
     Map<String, Page> pages =
         gateway
             .router()
@@ -132,20 +179,31 @@ final class ReplicaCheck {
                         spec,
                         span,
                         deadline));
-    ByteString end =
+    End end =
         pages.values().stream()
-            .map(page -> Spans.covered(span, page).getTo())
-            .min(Spans.ORDER)
+            .map(page -> endOf(span, page))
+            .min(End.ORDER)
             .orElseThrow(() -> UNAVAILABLE.because("no replica answers; see `branchgraph status`"));
-    Span covered = Spans.between(span.getFrom(), end);
     Map<String, Set<Version>> byNode = new LinkedHashMap<>();
     pages.forEach(
         (node, page) -> {
           Set<Version> versions = new LinkedHashSet<>(Pages.versions(page));
-          versions.removeIf(version -> !Spans.contains(covered, version.getKey()));
+          versions.removeIf(end::leavesOut);
           byNode.put(node, versions);
         });
-    return new Copies(byNode, end.equals(span.getTo()) ? ByteString.EMPTY : end);
+    return new Copies(byNode, end);
+  }
+
+  /** It is inside the first record whose older versions the replica may have left out. */
+  private End endOf(Span span, Page page) {
+    for (Collection<Version> record :
+        Multimaps.index(Pages.versions(page), Version::getKey).asMap().values()) {
+      if (Delta.mayBeCut(record, versionsMax, PAGE_BYTES)) {
+        Version oldest = Iterables.getLast(record);
+        return new End(oldest.getKey(), oldest.getStamp());
+      }
+    }
+    return End.before(Spans.covered(span, page).getTo());
   }
 
   /** Draws the memory for all the replicas' pages first, and again if one names a large record. */
@@ -199,10 +257,6 @@ final class ReplicaCheck {
       }
       patience.backOff(tries, failure);
     }
-  }
-
-  private static ByteString end(Span span, Copies copies) {
-    return copies.resume().isEmpty() ? span.getTo() : copies.resume();
   }
 
   private void report(Version version, String problem) {

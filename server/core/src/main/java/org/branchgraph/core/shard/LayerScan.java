@@ -318,7 +318,7 @@ final class LayerScan {
   private void readRecord(Cursor cursor, byte[] first, PageWriter page) {
     int taken = 0;
     int later = 0;
-    long valueBytes = 0;
+    long takenBytes = 0;
     for (byte[] key = first; Skips.isSameRecord(key, first); key = keyAt(cursor)) {
       long version = Keys.stamp(key);
       if (version > stamp) {
@@ -335,10 +335,10 @@ final class LayerScan {
               : taken > 0 && spec.getSuperseded();
       if (wanted) {
         taken++;
-        valueBytes += add(page, key, cursor) - StoredValues.VALUE_OFFSET;
+        takenBytes += add(page, key, cursor);
       }
       boolean enough =
-          taken > 1 && spec.getHistoryBytes() > 0 && valueBytes >= spec.getHistoryBytes();
+          taken > 1 && spec.getHistoryBytes() > 0 && takenBytes >= spec.getHistoryBytes();
       if (recent && spec.getHistory() && !isFull(taken) && !enough) {
         requireRoomForHistory(taken);
         Skips.downTo(cursor, key, stopBelow(version));
@@ -369,7 +369,7 @@ final class LayerScan {
     }
   }
 
-  /** Returns the length of the stored value. */
+  /** Returns the bytes by which the page has grown. */
   private int add(PageWriter page, byte[] key, Cursor cursor) {
     requireRoom(cursor.valueBytes());
     byte[] value = cursor.value();
@@ -380,7 +380,7 @@ final class LayerScan {
       page.add(key, value, StoredValues.VALUE_OFFSET);
     }
     bytes += page.bytes() - before;
-    return value.length;
+    return page.bytes() - before;
   }
 
   private boolean wantsContent(Part part) {

@@ -155,6 +155,32 @@ class CompareTest {
   }
 
   @Test
+  void checkFindsDamageBelowAVastHistory() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3));
+          SimBranch main = site.branch("main");
+          main.write(tx -> tx.create("a", "T", Map.of()));
+          long first = main.write(tx -> tx.set("a", Map.of("series", "first")));
+          for (int i = 0; i < 20; i++) {
+            String series = i + "x".repeat(4 << 20);
+            main.write(tx -> tx.set("a", Map.of("series", series)));
+          }
+          site.assertSound();
+
+          Batch loss = new Batch();
+          loss.delete(Column.GRAPH, Keys.stored(main.id(), Keys.prop("a", "series"), first));
+          site.cluster.node(0).host().store().write(loss);
+
+          assertThat(site.inspector.check(List.of("main")).problems())
+              .singleElement()
+              .asString()
+              .contains("@" + first, "differs between replicas");
+        });
+  }
+
+  @Test
   void chunkIsRefusedWhereTheMirrorDoesNotHoldWhatTheSourceHashed() {
     Pair.play(
         1,
