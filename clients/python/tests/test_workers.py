@@ -5,6 +5,7 @@ import os
 import pickle
 import signal
 import threading
+from multiprocessing.synchronize import Event
 
 import pytest
 from reading import props
@@ -24,24 +25,35 @@ def test_the_tasks_of_a_worker_share_one_client(branch: Branch) -> None:
     assert props(branch) == {"flow": 21}
 
 
-def commit_in_two_threads(branch: Branch, in_main_too: bool) -> bool:
-    helper = threading.Thread(target=lambda: branch.transaction().commit_async().result())
+def commit_in_two_threads(branch: Branch, in_main_too: bool, begun: Event) -> None:
+    def begin_commits() -> None:
+        for _ in range(100):
+            tx = branch.transaction("weak")
+            tx.add("a", {"flow": 1})
+            tx.commit_async()
+
+    helper = threading.Thread(target=begin_commits)
     helper.start()
     helper.join()
     if in_main_too:
-        branch.transaction().commit_async().result()
-    return callable(signal.getsignal(signal.SIGTERM))
+        begin_commits()
+    begun.set()
+    threading.Event().wait()
 
 
-_NO_HANDLER = pytest.mark.xfail(strict=True, reason="only the main thread can install a handler")
-
-
-@pytest.mark.parametrize("in_main_too", [True, pytest.param(False, marks=_NO_HANDLER)])
+@pytest.mark.parametrize("in_main_too", [True, False])
 def test_a_worker_defers_its_termination_whichever_thread_committed_first(
     branch: Branch, in_main_too: bool
 ) -> None:
-    with multiprocessing.get_context("spawn").Pool(1) as pool:
-        assert pool.apply(commit_in_two_threads, [branch, in_main_too])
+    context = multiprocessing.get_context("spawn")
+    begun = context.Event()
+    worker = context.Process(target=commit_in_two_threads, args=(branch, in_main_too, begun))
+    worker.start()
+    assert begun.wait(120)
+    worker.terminate()
+    worker.join()
+    assert worker.exitcode == 128 + signal.SIGTERM
+    assert props(branch) == {"flow": 201 if in_main_too else 101}
 
 
 def test_a_copy_has_the_senders_commits(branch: Branch) -> None:

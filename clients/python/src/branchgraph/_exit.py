@@ -4,6 +4,7 @@
 `multiprocessing` has forked. But every process waits for its threads that are no daemons.
 """
 
+import faulthandler
 import multiprocessing
 import os
 import signal
@@ -55,40 +56,51 @@ def _after_all_threads(last_work: Callable[[], None]) -> None:
 
 
 def call_before_termination(last_work: Callable[[], None]) -> None:
-    """Leaving `with Pool()` ends its workers by SIGTERM. Call it once, in the main thread.
+    """Leaving `with Pool()` ends its workers by SIGTERM.
 
-    A program's own handler is left alone.
+    Call it at most once in the main thread, and once in any other. A program's own handler is
+    left alone.
     """
     is_worker = multiprocessing.parent_process() is not None and os.name == "posix"
-    if not is_worker or signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL:
+    if not is_worker or not _has_handler(signal.SIG_DFL):
         return
     signals, wake_up = os.pipe()
     os.set_blocking(wake_up, False)
+    in_main = threading.current_thread() is threading.main_thread()
 
     def handler(number: int, frame: object) -> None:
         with suppress(BlockingIOError):
             os.write(wake_up, bytes([number]))
 
     def await_signal() -> None:
-        while os.read(signals, 1)[0] != signal.SIGTERM or not is_installed():
-            pass
+        while True:
+            byte = os.read(signals, 1)[0]
+            if not in_main or (byte == signal.SIGTERM and _has_handler(handler)):
+                break
         try:
             last_work()
         finally:
             os._exit(128 + signal.SIGTERM)
 
-    def is_installed() -> bool:
-        return signal.getsignal(signal.SIGTERM) is handler
-
     def uninstall() -> None:
-        if is_installed():
+        if _has_handler(handler):
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             if (other := signal.set_wakeup_fd(-1)) != wake_up:
                 signal.set_wakeup_fd(other)
+        elif not in_main and _has_handler(signal.SIG_DFL):
+            faulthandler.unregister(signal.SIGTERM)
 
     threading.Thread(target=await_signal, name="branchgraph-sigterm", daemon=True).start()
-    signal.signal(signal.SIGTERM, handler)
-    # The handler alone would wait for the main thread, which may be blocked for good.
-    if (earlier := signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)) != -1:
-        signal.set_wakeup_fd(earlier)
+    if in_main:
+        signal.signal(signal.SIGTERM, handler)
+        # The handler alone would wait for the main thread, which may be blocked for good.
+        if (earlier := signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)) != -1:
+            signal.set_wakeup_fd(earlier)
+    else:
+        # Nothing else lets this thread catch a signal. The traceback serves as the wake-up.
+        faulthandler.register(signal.SIGTERM, wake_up, all_threads=False)
     os.register_at_fork(after_in_child=uninstall)
+
+
+def _has_handler(handler: object) -> bool:
+    return signal.getsignal(signal.SIGTERM) is handler

@@ -107,13 +107,15 @@ class _Process:
         self._lock = threading.RLock()
         self._pipelines: weakref.WeakSet[Pipeline] = weakref.WeakSet()
         self._watched = False
-        self._main_has_called = False
+        self._callers_were_main: set[bool] = set()
 
     def note_caller(self) -> None:
-        if not self._main_has_called and threading.current_thread() is threading.main_thread():
-            self._main_has_called = True
-            if not self.ending:
-                call_before_termination(self._end)
+        in_main = threading.current_thread() is threading.main_thread()
+        if in_main not in self._callers_were_main:
+            with self._lock:
+                if in_main not in self._callers_were_main and not self.ending:
+                    call_before_termination(self._end)
+                self._callers_were_main.add(in_main)
 
     def note_pipeline(self, pipeline: "Pipeline") -> None:
         with self._lock:
