@@ -12,6 +12,6 @@
 
 **Tried, or weighed and dropped.** Taking only links with hashed keys for old ones failed `CorrectionTest`: release 0.2.0 gave a river's links the key `0`, with the copies. A model that tested the first fix showed that several shared names prove no copy either, that keys were not compared, and that a channel beside another to the same reach stayed. It also showed a typed row taking the only link between its ends, which was another table's, and the wrong one of an earlier release's parallel links being moved.
 
-A further test showed three more: a parallel link counted as the table's for one shared column, and a keyed link stayed when its sibling moved or its column was left out. A parallel link that has only the table's link columns still counts as its own.
+A further test showed three more: a parallel link counted as the table's for one shared column, and a keyed link stayed when its sibling moved or its column was left out. A parallel link that had only the table's link columns still counted as its own, until [such guesses became refusals](bug-river-row-without-its-prop.md).
 
 **Test.** `OtherLinksTest`.

@@ -305,6 +305,14 @@ The other files only gain tests or helpers. No count of seeds was lowered, and o
 | `RowCacheTest.anEntityThatAForkNeverWrote…` | It counted what a cache saves also on [seeds whose caches hold nearly nothing](fresh-seeds.md). It now gets ample caches, and runs three seeds in place of one. Its limit is the same. |
 | `RecentTroubleTest.namesANodeThatWasLostForADay` | Runs 20 seeds in place of 3. |
 
+## After release 0.3.0: import and the clients
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `test_a_worker_defers_its_termination…` | Stricter | It asked whether a handler was installed. It now terminates the worker, and checks its exit code and that every commit has landed. |
+| `FileCommandsTest.aStoppedImportIsFinished…` | The design changed | The note is a tag, so the import is stopped after tagging, and a fork stands for the branch without the note. It replaces the marked `OtherLinksTest.anInterruptedImportThatAddsLinks…`, whose graph in memory has no tags. |
+| `OtherLinksTest`: `anUnchangedRiverLeavesOtherTablesLinks…`, `aKeyedChannelGoes…`, `aRiverLosesOneOfTwoChannelsToTheSameReach`, and the marked `aRowMovesItsLinkAlthough…` | The design changed | Each demanded one reading of a branch that has two. They now demand a refusal, and then the same links with the option. The link that had to stay beside a removed channel moved to `aParallelLinkWithJustTheRiversColumns…`. |
+
 ## A reading of the last changes
 
 A model that wrote none of these changes read those to existing tests from cbe47f1 to 597fa01. Each verdict rests on reading alone.

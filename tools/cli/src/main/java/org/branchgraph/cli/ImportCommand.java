@@ -276,9 +276,7 @@ final class ImportCommand extends BulkCommand {
 
   @Override
   void run(Database db) throws IOException {
-    Importer.Result result =
-        Importer.run(
-            branch.in(db), options, LastCluster.stateDir().resolve("imports"), output::progress);
+    Importer.Result result = Importer.run(branch.in(db), options, output::progress);
     output.result(
         result,
         String.format(

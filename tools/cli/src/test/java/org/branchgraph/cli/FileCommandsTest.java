@@ -13,13 +13,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
-import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.Traversal;
@@ -133,18 +134,30 @@ class FileCommandsTest {
     var options = new ImportOptions();
     options.links = List.of(file("source,target\n" + rows.apply(2)));
     options.missing = ImportOptions.Missing.CREATE;
-    Path notes = dir.resolve("notes");
-    branch.protect(List.of("somebody-else"));
-    assertThatThrownBy(() -> Importer.run(branch, options, notes, _ -> {}))
-        .isInstanceOf(DeniedException.class);
-    branch.protect(List.of());
-    importLinks("s0,t2\n", "--add");
+    Consumer<String> stopper =
+        line -> {
+          if (line.contains("until this import is finished")) {
+            throw new CancellationException();
+          }
+        };
+    Branch corrected = branch.fork(UUID.randomUUID().toString());
+    assertThatThrownBy(() -> Importer.run(branch, options, stopper))
+        .isInstanceOf(CancellationException.class);
+    for (Branch each : List.of(branch, corrected)) {
+      each.run(
+          STRONG,
+          tx -> {
+            tx.create("t2", "", Map.of());
+            tx.link("s0", "link", "t2", "0", Map.of());
+            return true;
+          });
+    }
 
-    assertThatThrownBy(() -> Importer.run(branch, options, dir.resolve("none"), _ -> {}))
+    assertThatThrownBy(() -> Importer.run(corrected, options, _ -> {}))
         .hasMessageContaining("--add");
-    assertThat(Importer.run(branch, options, notes, _ -> {}).links()).isEqualTo(200);
+    assertThat(Importer.run(branch, options, _ -> {}).links()).isEqualTo(200);
     assertThat(branch.digest().links()).isEqualTo(600);
-    assertThat(notes).isEmptyDirectory();
+    assertThat(branch.tags()).isEmpty();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.branchgraph.files.RiverEnd.canonical;
 import static org.branchgraph.files.RiverEnd.ids;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
@@ -52,6 +53,10 @@ final class EntityPlanner {
     @Nullable Fact firstMention;
     long number = -1;
     boolean isSource;
+
+    /** A table of reaches between junctions that names it as one of those. */
+    @Nullable Sheet junctions;
+
     boolean hasAllLinksListed;
     boolean isDeleted;
 
@@ -112,6 +117,10 @@ final class EntityPlanner {
     boolean source = fact.tag() == Tag.SOURCE;
     subject.firstMention = requireNonNullElse(subject.firstMention, fact);
     subject.isSource |= source;
+    subject.junctions =
+        sheet.joinsOthers() && sheet.tiesLinksToRows() && options.existing != Existing.ADD
+            ? sheet
+            : subject.junctions;
     subject.hasAllLinksListed |= source && (kind == Kind.LINKS || sheet.isOwnEnd(Role.SOURCE));
     if (fact.number() >= 0) {
       plan.outline.setEnd(fact.number(), source, subject.number);
@@ -139,7 +148,11 @@ final class EntityPlanner {
         link -> judge(link, requireNonNull(batch.get(link.source())), Role.SOURCE));
     Predicate<Sheet> upstream = sheet -> sheet.isOwnEnd(Role.TARGET);
     graph.linksTo(
-        existing(each -> each.isDeleted || each.sheets.stream().anyMatch(upstream)),
+        existing(
+            each ->
+                each.isDeleted
+                    || each.junctions != null
+                    || each.sheets.stream().anyMatch(upstream)),
         link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
     batch.values().forEach(this::settleRivers);
     progress.add(batch.size());
@@ -222,6 +235,9 @@ final class EntityPlanner {
   }
 
   private void judge(Link link, Subject subject, Role end) {
+    if (subject.junctions != null && !LinkKeys.isCounted(link.key())) {
+      staging.passStray(link, subject.junctions);
+    }
     if (subject.isDeleted) {
       boolean blocks = end == Role.TARGET && !link.source().equals(ROOT);
       pass(link, blocks ? Tag.BLOCKS : Tag.GOES);
@@ -245,8 +261,10 @@ final class EntityPlanner {
     subject.riverEnds.forEach(
         (end, rivers) -> {
           for (RiverEnd river : rivers) {
+            Fact row =
+                Iterables.find(subject.rows, each -> staging.sheet(each).equals(river.sheet));
             river
-                .settle(subject.rows.getFirst(), subject.riverLinks.get(end))
+                .settle(row, subject.riverLinks.get(end))
                 .forEach(link -> passUnowned(link, subject, end));
           }
         });
@@ -255,17 +273,19 @@ final class EntityPlanner {
   private void passUnowned(Link link, Subject subject, Role end) {
     if (!staging.linkTypes.contains(link.type())) {
       return;
-    } else if (end == Role.TARGET) {
-      pass(link, fateOfDescribed(link));
+    }
+    List<RiverEnd> rivers = riverEnds(subject, end);
+    if (!options.existing.decides()) {
+      rivers.forEach(river -> staging.passStray(link, river.sheet));
+    }
+    if (end == Role.TARGET) {
+      pass(link, rivers.isEmpty() ? Tag.STAYS : fateOfDescribed(link));
       return;
     }
     boolean described = subject.hasAllLinksListed || options.existing == Existing.REPLACE_ALL;
     Tag fate = described ? fateOfDescribed(link) : Tag.STAYS;
     if (fate == Tag.GOES && subject.rows.isEmpty() && options.existing == Existing.REPLACE) {
       fate = Tag.UNLISTED;
-    } else if (fate == Tag.DOUBTFUL
-        && riverEnds(subject, end).stream().anyMatch(river -> river.mayOverlook(link))) {
-      fate = Tag.SUSPECT;
     }
     pass(link, fate);
   }

@@ -41,11 +41,13 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
     KEYED_BY_ID,
     // What becomes of a link on the branch unless the files list it. The later overrule the
     // earlier.
+    /** No fate, but a remark beside one: a river's row may have made it. See {@link Strays}. */
+    STRAY,
     STAYS,
     /** It stays, but the files may be meant to correct it. */
     DOUBTFUL,
-    /** It may be the earlier link of a river's row, which has no way to tell. */
-    SUSPECT,
+    /** A row may have given it up, or another table made it. The import is refused. */
+    AMBIGUOUS,
     /** It stays, and so its target cannot be deleted. */
     BLOCKS,
     /** It goes if the files are a whole table of links, and not just the rows that changed. */
@@ -76,6 +78,11 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
         line,
         number,
         body(Edits.encode(Edits.with(link, link.key(), Map.of()))));
+  }
+
+  /** The same, sorted by an id. */
+  Fact under(String id) {
+    return new Fact(place(id), id, tag, file, line, number, body);
   }
 
   static Fact of(Entity entity, int file, long line) {

@@ -43,6 +43,11 @@ public final class ImportOptions {
     boolean replaces() {
       return this == REPLACE || this == REPLACE_ALL;
     }
+
+    /** Whether it says what becomes of a link that may or may not be a river's own. */
+    boolean decides() {
+      return this == ADD || replaces();
+    }
   }
 
   /** How a cell holds a quote. */

@@ -2,8 +2,6 @@ package org.branchgraph.files;
 
 import com.google.common.collect.PeekingIterator;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -11,6 +9,7 @@ import java.util.function.Consumer;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.NotFoundException;
 
 /** Loads files into a branch. */
@@ -47,22 +46,20 @@ public final class Importer {
   /**
    * Runs an import. Repeating it adds nothing, and finishes one that was interrupted.
    *
-   * @param unfinished the folder that notes which imports have begun to write
    * @throws BadFileException before anything is written
    */
-  public static Result run(
-      Branch branch, ImportOptions options, Path unfinished, Consumer<String> progressLines)
+  public static Result run(Branch branch, ImportOptions options, Consumer<String> progressLines)
       throws IOException {
     var progress = new Progress(progressLines);
     for (int tries = 1; ; tries++) {
       try (var workspace = new Workspace(branch);
           var scratch = new Scratch()) {
         var staging = new Staging(options, workspace, scratch, progress);
-        Path note =
-            unfinished.resolve(branch.id() + "-" + branch.forkedAt() + "-" + staging.fingerprint);
-        var plan = new Plan(staging, workspace, scratch, progress, Files.exists(note));
+        String tag = "unfinished-import-" + Long.toHexString(staging.fingerprint.sum());
+        boolean resumed = workspace.hasTag(tag);
+        var plan = new Plan(staging, workspace, scratch, progress, resumed);
         try {
-          return new Importer(workspace, progress).write(plan, note);
+          return new Importer(workspace, progress).write(plan, tag, resumed);
         } catch (NotFoundException e) {
           // The node that held the collector off was lost, or someone deleted an entity.
           if (tries == TRIES_MAX) {
@@ -74,22 +71,23 @@ public final class Importer {
     }
   }
 
-  private Result write(Plan plan, Path note) throws IOException {
+  private Result write(Plan plan, String tag, boolean resumed) {
     // Run again, it would take the links that it had written for a sign of a correction.
-    if (plan.rivals.count() > 0) {
-      try {
-        Files.createDirectories(note.getParent());
-        Files.write(note, new byte[0]);
-      } catch (IOException e) {
-        progress.note("if this is interrupted, run it again with --add: cannot write " + note);
-      }
+    boolean tagged = resumed || plan.rivals.count() > 0;
+    if (tagged) {
+      workspace.tag(tag);
+      progress.note("the branch has the tag %s until this import is finished".formatted(tag));
     }
     progress.begin("changes written", plan.steps().stream().mapToLong(Sorter::size).sum());
     for (Sorter edits : plan.steps()) {
       edits.forEachRange(this::write);
     }
-    if (Files.exists(note)) {
-      Files.delete(note);
+    if (tagged) {
+      try {
+        workspace.untag(tag);
+      } catch (DeniedException e) {
+        progress.note("another user began this import, and can now delete the tag " + tag);
+      }
     }
     return new Result(
         plan.entities.sum(),

@@ -47,13 +47,13 @@ final class LinkPlanner {
   // Between the present ends: the stored links that no row has claimed yet, and the keys in use.
   private final Map<String, Stored> unclaimed = new TreeMap<>(LinkKeys.ORDER);
   private final Set<String> keys = new HashSet<>();
+  private final List<Fact> strays = new ArrayList<>();
   private int parallels;
 
   // Of the present source and type, by key: the new links, and those that they may correct.
   private final Map<String, Fact> added = new LinkedHashMap<>();
   private final Map<String, Link> doubtful = new LinkedHashMap<>();
   private boolean removedAny;
-  private boolean suspects;
   private @Nullable Fact corrected;
   private @Nullable Link unlisted;
 
@@ -73,6 +73,8 @@ final class LinkPlanner {
       } while (facts.hasNext() && facts.peek().name().equals(ends));
       pair(rows);
       unclaimed.values().forEach(this::planUnlisted);
+      strays.stream().filter(this::stays).forEach(plan.strays::note);
+      strays.clear();
       unclaimed.clear();
       keys.clear();
       parallels = 0;
@@ -87,6 +89,9 @@ final class LinkPlanner {
     org.branchgraph.api.Link encoded = fact.link();
     Link link = Link.of(encoded);
     if (fact.number() < 0) {
+      if (fact.tag() == Tag.STRAY) {
+        strays.add(fact);
+      }
       keys.add(link.key());
       unclaimed.merge(
           link.key(),
@@ -98,6 +103,11 @@ final class LinkPlanner {
       plan.skipped.increment();
     }
     return link;
+  }
+
+  private boolean stays(Fact stored) {
+    Stored old = unclaimed.get(stored.link().getKey());
+    return old != null && old.fact.tag().compareTo(Tag.DOUBTFUL) <= 0;
   }
 
   private void pair(List<Listed> rows) {
@@ -236,6 +246,7 @@ final class LinkPlanner {
       link = Edits.with(link, freeKey(), link.props());
     }
     plan.addForRow(staging.sheet(row.fact), link, plan.newLinks, Edits.link(link));
+    plan.strays.note(row.fact);
     if (added.size() < KEYS_MAX) {
       added.merge(
           row.fact.tag() == Tag.KEYED ? link.key() : "",
@@ -249,6 +260,7 @@ final class LinkPlanner {
     switch (old.fact.tag()) {
       case OWN -> {
         plan.addForRow(staging.sheet(old.fact), link, plan.linkChanges, Edits.unlink(link));
+        plan.strays.note(old.fact);
         plan.removed.increment();
         removedAny = true;
       }
@@ -262,9 +274,9 @@ final class LinkPlanner {
           throw staging.error(
               "%s is no longer in the files, but %s still links to it; remove that link first"
                   .formatted(quote(link.target()), quote(link.source())));
-      case DOUBTFUL, SUSPECT -> {
+      case AMBIGUOUS -> plan.refusals.offer(old.fact, Strays.cause(link));
+      case DOUBTFUL -> {
         boolean made = staging.hasMadeKey(link);
-        suspects |= made && old.fact.tag() == Tag.SUSPECT;
         if (made) {
           plan.unlisted.offer(old.fact, "that " + ends(link));
         }
@@ -283,8 +295,7 @@ final class LinkPlanner {
           if (!key.isEmpty() && added.containsKey(key)) {
             plan.refusals.offer(requireNonNull(added.get(key)), mayCorrect(old));
           } else if (key.isEmpty() && !removedAny) {
-            Earliest doubts = suspects ? plan.refusals : plan.rivals;
-            added.values().forEach(row -> doubts.offer(row, mayCorrect(old)));
+            added.values().forEach(row -> plan.rivals.offer(row, mayCorrect(old)));
           }
         });
     if (corrected != null && unlisted != null && added.isEmpty()) {
@@ -299,7 +310,6 @@ final class LinkPlanner {
     added.clear();
     doubtful.clear();
     removedAny = false;
-    suspects = false;
   }
 
   private String freeKey() {

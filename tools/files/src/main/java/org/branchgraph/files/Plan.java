@@ -22,6 +22,7 @@ final class Plan {
 
   final Staging staging;
   final Outline outline;
+  final Strays strays;
 
   /** Those to create, and those only to keep. */
   final Sorter newEntities;
@@ -74,6 +75,7 @@ final class Plan {
     this.reachChanges = new Sorter(scratch);
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
+    this.strays = new Strays(this, graph, scratch);
     this.ids = new Sorter(scratch);
     this.outline = new Outline(scratch, staging.byId.size(), staging.linkNumbers);
     if (staging.options.existing == Existing.REPLACE_ALL) {
@@ -96,6 +98,7 @@ final class Plan {
                       .formatted(quote(at.name()), lack, Progress.number(missing.count()))));
     }
     staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
+    strays.settle();
     refusals.ifAny(this::refuse);
     if (overlaps && !resumed) {
       rivals.ifAny(this::refuse);

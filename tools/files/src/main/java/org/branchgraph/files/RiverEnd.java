@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RiverEnd {
   private final Plan plan;
   private final Staging staging;
-  private final Sheet sheet;
+  final Sheet sheet;
   private final Entity reach;
   private final Role end;
   private final Set<String> namedBefore;
@@ -68,46 +70,55 @@ final class RiverEnd {
     return true;
   }
 
-  /** Whether a row cannot be trusted to have found its earlier link, if this one is left over. */
-  boolean mayOverlook(Link link) {
-    return sheet.farEnd().isEmpty()
-        || (!namedBefore.isEmpty() && !namedBefore.contains(canonical(farEnd(link))));
-  }
-
   /**
-   * Passes on the links that the earlier rows made, and returns the others that it took.
+   * Passes on the links that the earlier rows made, and returns the others that it took. One that
+   * may as well be another table's is left to the user's option.
    *
    * @param rows the links that the reach's rows have now
    */
-  List<Link> settle(Fact firstRow, List<Link> rows) {
+  List<Link> settle(Fact row, List<Link> rows) {
     List<Link> others = new ArrayList<>();
+    Existing existing = staging.options.existing;
+    Set<List<String>> keyed =
+        rows.stream()
+            .filter(now -> !now.key().isEmpty())
+            .map(now -> List.of(now.type(), now.key()))
+            .collect(Collectors.toSet());
     candidates.forEach(
         (far, links) -> {
-          List<Link> listed = rows.stream().filter(row -> farEnd(row).equals(far)).toList();
+          List<Link> listed = rows.stream().filter(now -> farEnd(now).equals(far)).toList();
           boolean stands = links.stream().anyMatch(link -> types(listed).contains(link.type()));
-          links.removeIf(link -> passIfCopied(link, firstRow.entity()));
-          List<Link> own =
-              stands
-                  ? links.stream().filter(link -> isChannel(link, listed)).toList()
-                  : ownAmong(links, rows, firstRow);
-          for (Link link : own) {
-            // Beside a row of another type, it is changed into that row's link.
-            staging.passOwn(link, sheet, listed.isEmpty() ? link : listed.getFirst());
+          links.removeIf(link -> passIfCopied(link, row.entity()));
+          Predicate<Link> moves = link -> keyed.contains(List.of(link.type(), link.key()));
+          List<Link> possible =
+              stands || links.stream().anyMatch(moves)
+                  ? links.stream()
+                      .filter(moves.or(link -> mayBeChannel(link, stands ? listed : rows)))
+                      .toList()
+                  : possibleAmong(links, !listed.isEmpty(), row);
+          for (Link link : links) {
+            boolean certain =
+                stands
+                    ? !keysBefore.isEmpty() && types(listed).contains(link.type())
+                    : possible.size() == 1 || moves.test(link);
+            if (!possible.contains(link) || (existing == Existing.ADD && (stands || !certain))) {
+              others.add(link);
+            } else if (certain || existing.replaces()) {
+              // Beside a row of another type, it is changed into that row's link.
+              staging.passOwn(link, sheet, stands || listed.isEmpty() ? link : listed.getFirst());
+            } else {
+              staging.byEnds.add(Fact.of(link, Tag.AMBIGUOUS, row.file(), row.line(), -1));
+            }
           }
-          links.stream().filter(link -> !own.contains(link)).forEach(others::add);
         });
     return others;
   }
 
-  /** Whether the table made this link too, beside the one that a row still has. */
-  private boolean isChannel(Link link, List<Link> listed) {
-    return types(listed).contains(link.type())
-        && staging.options.existing != Existing.ADD
-        && (!keysBefore.isEmpty() || hasJustLinkColumns(link));
-  }
-
-  private boolean hasJustLinkColumns(Link link) {
-    return !link.props().isEmpty() && link.props().keySet().stream().allMatch(sheet.links::covers);
+  /** Whether the table could have made this link too, beside one that a row still has. */
+  private boolean mayBeChannel(Link link, List<Link> rows) {
+    return types(rows).contains(link.type())
+        ? !keysBefore.isEmpty() || sheet.allowsParallelLinks()
+        : sheet.namesLinkTypes() && staging.linkTypes.contains(link.type());
   }
 
   /** The table may have had a column of keys then, which it lacks now. */
@@ -115,43 +126,34 @@ final class RiverEnd {
     return ids(reach.props().get("key")).contains(canonical(link.key()));
   }
 
-  private List<Link> ownAmong(Set<Link> links, List<Link> rows, Fact row) {
-    Set<String> keys = rows.stream().map(Link::key).collect(Collectors.toSet());
-    if (links.stream().anyMatch(link -> !link.key().isEmpty() && keys.contains(link.key()))) {
-      return links.stream()
-          .filter(link -> keys.contains(link.key()) || hasJustLinkColumns(link))
-          .toList();
-    }
-    boolean parallels = !sheet.links.columns.isEmpty();
-    List<Link> possible =
-        links.stream().filter(link -> parallels || !LinkKeys.isParallel(link.key())).toList();
+  /** No row has one of these links any more, though the earlier rows made at least one. */
+  private List<Link> possibleAmong(Set<Link> links, boolean stillJoined, Fact row) {
+    List<Link> makeable =
+        links.stream()
+            .filter(link -> sheet.allowsParallelLinks() || !LinkKeys.isParallel(link.key()))
+            .toList();
     List<Link> known =
-        possible.stream().filter(link -> staging.linkTypes.contains(link.type())).toList();
-    List<Link> own = known.isEmpty() ? possible : known;
+        makeable.stream().filter(link -> staging.linkTypes.contains(link.type())).toList();
+    List<Link> possible = known.isEmpty() ? makeable : known;
     Existing existing = staging.options.existing;
-    boolean retypes =
-        sheet.namesLinkTypes()
-            && own.stream()
-                .anyMatch(link -> rows.stream().anyMatch(now -> farEnd(now).equals(farEnd(link))));
+    boolean retypes = sheet.namesLinkTypes() && stillJoined;
     if (existing == Existing.ADD && sheet.namesLinkTypes() && (retypes || known.isEmpty())) {
       return List.of();
-    } else if (existing == Existing.ASK && retypes && types(own).size() == 1) {
+    } else if (existing == Existing.ASK && retypes && possible.size() == 1) {
+      Link link = possible.getFirst();
       plan.refusals.offer(
           row,
           ("a link of the type %s joins %s and %s already; pass --update if this row corrects its"
                   + " type, or --add to keep both")
-              .formatted(
-                  quote(own.getFirst().type()), quote(reach.id()), quote(farEnd(own.getFirst()))));
-    } else if (types(own).size() <= 1 || (existing.replaces() && !known.isEmpty())) {
-      return own;
-    } else if (existing != Existing.ADD) {
+              .formatted(quote(link.type()), quote(reach.id()), quote(farEnd(link))));
+    } else if (known.isEmpty() && types(possible).size() > 1) {
       plan.refusals.offer(
           row,
           ("links of several types join %s and %s, and this row may correct any of them;"
                   + " remove the wrong one, or pass --add to keep them all")
-              .formatted(quote(reach.id()), quote(farEnd(own.getFirst()))));
+              .formatted(quote(reach.id()), quote(farEnd(possible.getFirst()))));
     }
-    return List.of();
+    return possible;
   }
 
   /**

@@ -100,6 +100,16 @@ final class Sheet {
     return linkColumns.containsKey(Role.TYPE) || linkColumns.containsKey(Role.LABEL);
   }
 
+  boolean mayGiveLinksOf(String type) {
+    return namesLinkTypes() || type.equals(file.options().defaultLinkType());
+  }
+
+  /** Whether a river's rows can differ in more than the ends and types of their links. */
+  boolean allowsParallelLinks() {
+    return !links.columns.isEmpty()
+        || (linkColumns.containsKey(Role.KEY) && propNaming(Role.KEY).isEmpty());
+  }
+
   /** Whether the row's entity is this end of the row's link. */
   boolean isOwnEnd(Role end) {
     Column column = linkColumns.get(end);

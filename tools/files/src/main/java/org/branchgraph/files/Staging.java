@@ -112,9 +112,7 @@ final class Staging {
 
   /** By its type. The first release gave a river's link the type of its reach. */
   boolean mayBeOfRiver(Link link, Sheet sheet, Entity reach) {
-    return linkTypes.contains(link.type())
-        || sheet.namesLinkTypes()
-        || link.type().equals(reach.type());
+    return sheet.mayGiveLinksOf(link.type()) || link.type().equals(reach.type());
   }
 
   /** Says what becomes of a stored link, unless a row takes it. */
@@ -125,6 +123,12 @@ final class Staging {
   /** An earlier row of the sheet made it. It goes, unless a row like the other link takes it. */
   void passOwn(Link link, Sheet sheet, Link beside) {
     byEnds.add(Fact.of(link, beside, Tag.OWN, sheets.indexOf(sheet), 0, -1));
+  }
+
+  void passStray(Link link, Sheet sheet) {
+    if (sheet.mayGiveLinksOf(link.type()) && linkTypes.contains(link.type()) && isImported(link)) {
+      byEnds.add(Fact.of(link, Tag.STRAY, sheets.indexOf(sheet), 0, -1));
+    }
   }
 
   boolean hasMadeKey(Link link) {

@@ -11,11 +11,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
+import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
+import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.UnavailableException;
@@ -74,6 +76,30 @@ final class Workspace implements Graph, AutoCloseable {
 
   void commit(List<Edit> edits) {
     ifAny(edits, transaction -> edits.forEach(transaction::edit));
+  }
+
+  boolean hasTag(String name) {
+    return run(_ -> branch.tags().containsKey(name));
+  }
+
+  void tag(String name) {
+    try {
+      run(_ -> branch.tag(name));
+    } catch (AlreadyExistsException e) {
+      // An earlier try or run made it.
+    }
+  }
+
+  void untag(String name) {
+    try {
+      run(
+          _ -> {
+            branch.deleteTag(name);
+            return true;
+          });
+    } catch (NotFoundException e) {
+      // An earlier try, or the same import elsewhere, deleted it.
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,9 +38,12 @@ class OtherLinksTest {
     String table = "id,to,kind\na,b,flows\nb,c,canal\n";
     river(table);
     link("a", "gauged_by", "b", "0");
-    link("a", "canal", "b", "0");
     link("a", "flows", "b", "0-1");
+    assertThat(river(table)).isZero();
 
+    link("a", "canal", "b", "0");
+    assertNeedsAnOption(table);
+    options.existing = Existing.ADD;
     assertThat(river(table)).isZero();
   }
 
@@ -226,6 +231,8 @@ class OtherLinksTest {
   void aKeyedChannelGoesWhileItsSiblingMoves() throws IOException {
     options.linkColumns = List.of("key", "km");
     river("id,to,key,km\na,b,left,1\na,b,right,2\n");
+    assertNeedsAnOption("id,to,key,km\na,c,right,2\n");
+    options.existing = Existing.REPLACE;
     river("id,to,key,km\na,c,right,2\n");
 
     assertThat(links()).containsExactly("a link c right");
@@ -254,10 +261,45 @@ class OtherLinksTest {
   void aRiverLosesOneOfTwoChannelsToTheSameReach() throws IOException {
     options.linkColumns = List.of("q");
     river("id,to,q\na,b,1\na,b,2\n");
-    graph.link(new Link("a", "link", "b", "0-2", Map.of("q", 7L, "width", 3L)));
+    assertNeedsAnOption("id,to,q\na,b,2\n");
+    options.existing = Existing.REPLACE;
     river("id,to,q\na,b,2\n");
 
-    assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=2}", "a>b:0-2{q=7, width=3}");
+    assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=2}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,to,q\na,b,1\n", "id,to,q\na,c,1\n"})
+  void aParallelLinkWithJustTheRiversColumnsIsNotTakenForAChannel(String table) throws IOException {
+    options.linkColumns = List.of("q");
+    river("id,to,q\na,b,1\n");
+    graph.link(new Link("a", "link", "b", "0-1", Map.of("q", 7L)));
+    assertNeedsAnOption(table);
+    options.existing = Existing.ADD;
+    river(table);
+
+    assertThat(graph.shownLinks()).contains("a>b:0-1{q=7}");
+  }
+
+  @Test
+  void aRiverLosesOneOfTwoChannelsThatDifferInType() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind\na,b,flows\na,b,canal\nb,c,canal\n");
+    assertNeedsAnOption("id,to,kind\na,b,flows\nb,c,canal\n");
+    options.existing = Existing.REPLACE;
+    river("id,to,kind\na,b,flows\nb,c,canal\n");
+
+    assertThat(links()).containsExactly("a flows b 0", "b canal c 0");
+  }
+
+  @Test
+  void aTypedRowLeavesAnotherTypesLinkWithItsKey() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind,key\na,b,flows,0\n");
+    link("a", "gauge", "b", "0");
+    river("id,to,kind,key\na,c,flows,0\n");
+
+    assertThat(links()).containsExactly("a flows c 0", "a gauge b 0");
   }
 
   @Test
@@ -269,27 +311,76 @@ class OtherLinksTest {
     assertThat(river("id,to,km,name\na,b,1,Aare\n")).isZero();
   }
 
-  @Test
-  @ExpectedToFail("Without the reach's prop, its link looks like one of another table")
-  void aRowMovesItsLinkAlthoughThePropThatNamedItIsGone() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"id,to,a link c 0", "to,id,c link a 0"})
+  void aRowWhosePropIsGoneDoesNotDoubleItsLink(String source, String target, String moved)
+      throws IOException {
+    options.sourceColumn = source;
+    options.targetColumn = target;
     river("id,to\na,b\n");
     graph.entities.remove("a");
     graph.put("a", "", Map.of());
+    assertNeedsAnOption("id,to\na,c\n");
+    options.existing = Existing.REPLACE;
     river("id,to\na,c\n");
 
-    assertThat(links()).containsExactly("a link c 0");
+    assertThat(links()).containsExactly(moved);
   }
 
   @Test
-  @ExpectedToFail("Only the note tells the links that it wrote from a sign of a correction")
-  void anInterruptedImportThatAddsLinksIsFinishedWithoutItsNote() throws IOException {
-    link("a", "link", "c", "0");
-    link("b", "link", "c", "0");
-    options.links = files("source,target\na,d\nb,d\n");
-    graph.load(options, 1);
+  void aRowWhoseColumnIsRenamedDoesNotDoubleItsLink() throws IOException {
+    river("id,to\na,b\n");
+    options.targetColumn = "next";
+
+    assertNeedsAnOption("id,next\na,c\n");
+  }
+
+  @Test
+  void aRiverComesBesideLinksThatTheSameCommandLists() throws IOException {
+    link("a", "link", "d", "0");
+    options.sourceColumn = "id";
+    options.entities = files("id,to\na,b\n");
+    options.links = List.of(options.entities.getFirst(), files("id,to\na,d\n").getFirst());
     graph.load(options, Long.MAX_VALUE);
 
-    assertThat(links()).hasSize(4);
+    assertThat(links()).containsExactly("a link b 0", "a link d 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,c", "c,b"})
+  void aReachBetweenJunctionsWhoseColumnsAreRenamedDoesNotDoubleItsLink(String up, String down)
+      throws IOException {
+    options.sourceColumn = "from";
+    river("id,from,to\nr,a,b\ns,a,b\n");
+    options.sourceColumn = "up";
+    options.targetColumn = "down";
+    String table = "id,up,down\nr,%s,%s\n".formatted(up, down);
+    assertNeedsAnOption(table);
+    options.existing = Existing.REPLACE;
+    river(table);
+
+    assertThat(links()).containsExactlyInAnyOrder("a link b s", up + " link " + down + " r");
+  }
+
+  @Test
+  void aNewReachBetweenJunctionsLeavesALinkThatHasItsIdForAKey() throws IOException {
+    link("a", "link", "b", "7");
+    options.sourceColumn = "from";
+    options.existing = Existing.REPLACE;
+    river("id,from,to\n7,a,c\n");
+
+    assertThat(links()).containsExactly("a link b 7", "a link c 7");
+  }
+
+  @Test
+  @ExpectedToFail("Without the reach's prop, this is an unchanged outlet with another table's link")
+  void aReachThatBecomesAnOutletLosesItsLinkAlthoughItsPropIsGone() throws IOException {
+    river("id,to\na,b\n");
+    graph.entities.remove("a");
+    graph.put("a", "", Map.of());
+    river("id,to\na,\n");
+
+    assertThat(links()).isEmpty();
   }
 
   @Test
@@ -305,9 +396,17 @@ class OtherLinksTest {
 
   private long river(String... parts) throws IOException {
     options.entities = options.links = files(parts);
-    options.sourceColumn = "id";
-    options.targetColumn = "to";
+    options.sourceColumn = requireNonNullElse(options.sourceColumn, "id");
+    options.targetColumn = requireNonNullElse(options.targetColumn, "to");
     return graph.load(options, Long.MAX_VALUE);
+  }
+
+  private void assertNeedsAnOption(String table) {
+    for (Existing existing : List.of(Existing.UPDATE, Existing.ASK)) {
+      options.existing = existing;
+      assertThatThrownBy(() -> river(table))
+          .hasMessageContainingAll("line 2", "does not show whether", "--replace", "--add");
+    }
   }
 
   private void link(String source, String type, String target, String key) {
