@@ -11,4 +11,4 @@ but the shard served again without 7 acknowledged entities, and the stamp up to 
 
 **Cost.** A shard whose survivor comes up during the command takes a second run. The request has a new field.
 
-**Test.** `RevivalOfShardsTest.aSparedShardWaitsForTheNextRequest` and `ReviveCommandTest`. They cover the parts, and not the race.
+**Test.** `RevivalOfShardsTest.aSparedShardWaitsForTheNextRequest` and `ReviveCommandTest`. One shows that the node obeys, and the other that the command asks. They cover the parts, and not the race.

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Revival;
@@ -44,8 +45,12 @@ final class ReviveCommand extends ClientCommand {
 
   @Override
   void run(Database db) {
+    run(request -> db.call(ClusterGrpc.getReviveShardsMethod(), request));
+  }
+
+  void run(Function<ReviveRequest, RevivalList> node) {
     ReviveRequest.Builder request = ReviveRequest.newBuilder().addAllLost(lost);
-    RevivalList report = db.call(ClusterGrpc.getReviveShardsMethod(), request.build());
+    RevivalList report = node.apply(request.build());
     if (report.getRevivalsCount() == 0) {
       throw new Failure("no shard has lost its majority with these nodes; see `status`");
     } else if (acceptLoss && anyPossible(report)) {
@@ -54,7 +59,7 @@ final class ReviveCommand extends ClientCommand {
           .filter(each -> !each.getObstacle().isEmpty())
           .forEach(each -> request.addSpared(each.getShard()));
       request.setAcceptLoss(true);
-      report = outcome(report, db.call(ClusterGrpc.getReviveShardsMethod(), request.build()));
+      report = outcome(report, node.apply(request.build()));
       done = report.getRevivalsList().stream().allMatch(each -> each.getObstacle().isEmpty());
     }
     String lines =

@@ -2,10 +2,15 @@ package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ReviveRequest;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class ReviveCommandTest {
   @Test
@@ -21,6 +26,25 @@ class ReviveCommandTest {
     RevivalList plan = list(revived(1, 10), blocked(2));
 
     assertThat(ReviveCommand.outcome(plan, list(blocked(2)))).isEqualTo(plan);
+  }
+
+  @Test
+  void asksToSpareTheShardsThatItsPlanCouldNotRevive() {
+    ReviveCommand command = new ReviveCommand();
+    new CommandLine(command)
+        .setOut(new PrintWriter(Writer.nullWriter()))
+        .parseArgs("node-1", "--accept-loss");
+    List<ReviveRequest> sent = new ArrayList<>();
+
+    command.run(
+        request -> {
+          sent.add(request);
+          return list(revived(1, 10), blocked(2));
+        });
+
+    ReviveRequest dry = ReviveRequest.newBuilder().addLost("node-1").build();
+    assertThat(sent).containsExactly(dry, dry.toBuilder().setAcceptLoss(true).addSpared(2).build());
+    assertThat(command.exitCode()).isOne();
   }
 
   private static Revival revived(int shard, long kept) {

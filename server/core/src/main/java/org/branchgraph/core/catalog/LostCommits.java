@@ -1,17 +1,35 @@
 package org.branchgraph.core.catalog;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.Int64Value;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.branchgraph.core.graph.Keys;
 
 /** The stamps at which a sync or backup may have carried commits that a revival has given up. */
 public final class LostCommits {
-  /** Keyed by the last stamp that surely lost nothing; the last one that was sent by then. */
+  /**
+   * Keyed by the last stamp that surely lost nothing, and the shard's range of positions; the last
+   * stamp that was sent by then. A key without a range stands for all positions.
+   */
   private static final Table<Int64Value> TABLE = new Table<>("lost-after", Int64Value.parser());
 
   /** Its one row has the highest stamp that was sent. */
   private static final Table<Int64Value> SENT = new Table<>("last-sent", Int64Value.parser());
+
+  private record Loss(long kept, long sent, long from, long to) {
+    boolean includes(long stamp) {
+      return kept < stamp && stamp <= sent;
+    }
+
+    boolean touches(int layer) {
+      return Keys.firstPosition(layer) < to && Keys.firstPosition(layer + 1) > from;
+    }
+  }
 
   private LostCommits() {}
 
@@ -19,10 +37,14 @@ public final class LostCommits {
     update.put(SENT, "", Int64Value.of(Math.max(stamp, lastSent(update))));
   }
 
-  public static void after(Catalog.Update update, long kept) {
+  public static void after(Catalog.Update update, Shard shard, long kept) {
     long sent = lastSent(update);
     if (sent > kept) {
-      update.put(TABLE, HexFormat.of().toHexDigits(kept), Int64Value.of(sent));
+      String key =
+          LongStream.of(kept, shard.getFrom(), shard.getTo())
+              .mapToObj(HexFormat.of()::toHexDigits)
+              .collect(Collectors.joining("-"));
+      update.put(TABLE, key, Int64Value.of(sent));
     }
   }
 
@@ -34,9 +56,7 @@ public final class LostCommits {
   /** Each is from above its key up to its value. */
   public static Map<Long, Long> ranges(CatalogView catalog) {
     Map<Long, Long> ranges = new TreeMap<>();
-    catalog
-        .rows(TABLE, "")
-        .forEach((kept, sent) -> ranges.put(HexFormat.fromHexDigitsToLong(kept), sent.getValue()));
+    losses(catalog).forEach(loss -> ranges.merge(loss.kept(), loss.sent(), Math::max));
     return ranges;
   }
 
@@ -47,5 +67,30 @@ public final class LostCommits {
   public static boolean isIn(Map<Long, Long> ranges, long stamp) {
     return ranges.entrySet().stream()
         .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue());
+  }
+
+  /** The same for one branch, which only the shards of its own and its ancestors' layers affect. */
+  public static boolean mayBeIn(CatalogView catalog, int branch, long stamp) {
+    return losses(catalog).anyMatch(loss -> loss.includes(stamp) && affects(catalog, loss, branch));
+  }
+
+  private static boolean affects(CatalogView catalog, Loss loss, int layer) {
+    Branch branch = catalog.branch(layer);
+    return branch == null
+        || loss.touches(layer)
+        || (branch.getParent() != 0 && affects(catalog, loss, branch.getParent()));
+  }
+
+  private static Stream<Loss> losses(CatalogView catalog) {
+    return catalog.rows(TABLE, "").entrySet().stream()
+        .map(row -> loss(row.getKey(), row.getValue().getValue()));
+  }
+
+  private static Loss loss(String key, long sent) {
+    long[] parts =
+        Splitter.on('-').splitToStream(key).mapToLong(HexFormat::fromHexDigitsToLong).toArray();
+    return parts.length == 1
+        ? new Loss(parts[0], sent, 0, Long.MAX_VALUE)
+        : new Loss(parts[0], sent, parts[1], parts[2]);
   }
 }

@@ -29,8 +29,6 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ReplicaStatus;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.StatusRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,14 +158,14 @@ final class Reviver {
           .findFirst()
           .orElse(null);
     }
-    StatusRequest request = StatusRequest.getDefaultInstance();
+    Empty request = Empty.getDefaultInstance();
     return left.stream()
         .filter(group::hasReported)
         .map(
             member ->
                 new Candidate(
                     member,
-                    rpc.call(member.getNode(), group.id(), ShardCalls.STATUS, request, deadline)
+                    rpc.call(member.getNode(), group.id(), ShardSite.REPLAYED, request, deadline)
                         .await()))
         .filter(candidate -> candidate.status().getAppliedIndex() > 0)
         .max(Comparator.comparingLong(candidate -> candidate.status().getAppliedIndex()))
@@ -203,7 +201,7 @@ final class Reviver {
     if (found.survivor() != null) {
       requireUnchanged(update, group.row);
       Changes.revive(update, group.id(), found.survivor());
-      LostCommits.after(update, found.revival().getKeptStamp());
+      LostCommits.after(update, group.row, found.revival().getKeptStamp());
     }
   }
 

@@ -187,7 +187,7 @@ final class Planner {
 
   /** The partner may have this fork point from before a revival, and would build on that copy. */
   private void doubtIfLost(@Nullable Layer forkPoint) {
-    if (forkPoint != null && LostCommits.mayBeIn(catalog, forkPoint.stamp())) {
+    if (forkPoint != null && LostCommits.mayBeIn(catalog, forkPoint.id(), forkPoint.stamp())) {
       subject(forkPoint.id()).doubtful.add(forkPoint.stamp());
     }
   }

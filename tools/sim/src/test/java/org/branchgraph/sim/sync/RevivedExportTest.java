@@ -9,22 +9,25 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a revival that lost nothing, only a fork's own changes travel. */
 class RevivedExportTest {
   @Test
   void fromASurvivorThatKeptRunning() {
-    exportsNoMoreThanBefore(5000, false);
+    exportsNoMoreThanBefore(5000, false, 20_000);
   }
 
   @Test
-  @ExpectedToFail("such a survivor names too old a kept stamp, so later fork points are in doubt")
   void fromASurvivorThatRestarted() {
-    exportsNoMoreThanBefore(1000, true);
+    exportsNoMoreThanBefore(1000, true, 20_000);
   }
 
-  private static void exportsNoMoreThanBefore(long idleMillis, boolean restarts) {
+  @Test
+  void fromASurvivorThatHasOnlyJustStarted() {
+    exportsNoMoreThanBefore(5000, true, 2500);
+  }
+
+  private static void exportsNoMoreThanBefore(long idleMillis, boolean restarts, long downMillis) {
     Pair.play(
         6,
         SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
@@ -45,7 +48,7 @@ class RevivedExportTest {
             survivor.crash();
             survivor.start();
           }
-          pair.world.sleep(20_000);
+          pair.world.sleep(downMillis);
           cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
           pair.world.sleep(15_000);
 
