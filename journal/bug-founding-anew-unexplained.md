@@ -7,7 +7,9 @@ Deleting the note, as the log advised, did nothing to the waiting node.
 
 **Fix.** The error of `up` names this cause and the steps, and the log and the manual say that the node must be started again.
 
-**Still open** is the wait. The same command on a replaced disk must wait for the old cluster, whose nodes may still be starting, and nothing tells the two apart.
+The wait stayed at first, since the same command on a replaced disk must wait for the old cluster. But the seeds can tell the two apart: if every one has answered that it is in no cluster, and the first
+may not found one, then only a member that is no seed could still call. The first seed logs that after 10 s, and `up` on its machine fails then. The nodes keep waiting, so a late member still takes them in.
 
-**Test.** `FoundingAnewTest` shows the wait, and is marked as expected to fail. It passes if the second `up` has other notes. `MachineNotesTest` has the refusal.
-The messages have none, since they follow a wait of 5 minutes.
+**Cost.** If the only seed's disk is replaced while all other members are down, `up` fails after 10 s and must be run again. `up` on the other founders' machines still waits its 5 minutes.
+
+**Test.** `FoundingAnewTest`. `MachineNotesTest` has the refusal.

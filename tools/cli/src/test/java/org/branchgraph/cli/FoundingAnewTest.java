@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same {@code up --founders} again, once its cluster's folder is gone. */
 class FoundingAnewTest {
@@ -36,7 +35,6 @@ class FoundingAnewTest {
   }
 
   @Test
-  @ExpectedToFail("`up` waits 5 minutes for the old cluster before it says why")
   void upFoundsAClusterOrSoonSaysWhyNot() throws Exception {
     Cli first = up("first");
     assertThat(first.exitCode()).as(first.err()).isZero();

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.client.Config;
@@ -215,7 +216,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void awaitServing(List<LocalNode> started, Readiness readiness) throws IOException {
-    if (!Poll.until(START_TIME, () -> allRun(started) && readiness.serves())) {
+    List<BooleanSupplier> vainWaits = nodes.stream().map(LocalNode::watchForVainWait).toList();
+    BooleanSupplier inVain = () -> vainWaits.stream().anyMatch(BooleanSupplier::getAsBoolean);
+    if (!Poll.until(
+            START_TIME, () -> allRun(started) && (readiness.serves() || inVain.getAsBoolean()))
+        || inVain.getAsBoolean()) {
       throw new IOException(
           "the nodes run, but the cluster does not serve (%s); see the logs in %s%s"
               .formatted(readiness.obstacle(), layout.logs(), foundingAdvice()));

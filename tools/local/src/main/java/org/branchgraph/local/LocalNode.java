@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -146,6 +147,16 @@ public final class LocalNode {
   /** Its resident memory, or 0 if it has no process. */
   public long rssBytes() {
     return Processes.rssBytes(pid());
+  }
+
+  /** Tells whether it reports, from now on, that it has found no cluster and may not found one. */
+  BooleanSupplier watchForVainWait() {
+    String before = logTail();
+    return () -> {
+      String tail = logTail();
+      return !tail.equals(before)
+          && tail.endsWith("No seed is in a cluster, and this one founds none");
+    };
   }
 
   /** The end of its log, to explain why it does not run. */

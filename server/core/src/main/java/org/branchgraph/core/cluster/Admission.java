@@ -65,6 +65,7 @@ final class Admission {
   private final Consumer<Catalog.Update> extraRows;
   private final Map<String, Greeter> greeters = new LinkedHashMap<>();
   private final Promise<Done> founded = new Promise<>();
+  private final Set<String> inNoCluster = new HashSet<>();
   private @Nullable String acquaintance;
   private boolean drafting;
 
@@ -126,6 +127,11 @@ final class Admission {
       if (reminder.passed()) {
         reminder = lane.deadline(REMIND_MILLIS);
         LOG.info("Waiting for a cluster at {}{}", settings.seeds(), foundingProgress());
+        if (!isConvener() && isFirstSeed() && inNoCluster.containsAll(nodes)) {
+          // `up` looks for these words.
+          LOG.warn("No seed is in a cluster, and this one founds none");
+        }
+        inNoCluster.clear();
       }
     }
     return welcomed.await();
@@ -144,6 +150,8 @@ final class Admission {
     if (welcome.getFounded()) {
       catalog.introduce(node);
       welcomed.complete(welcome);
+    } else {
+      inNoCluster.add(node);
     }
   }
 
@@ -169,7 +177,11 @@ final class Admission {
   }
 
   private boolean isConvener() {
-    return settings.founders() > 0 && settings.seeds().getFirst().equals(rpc.self());
+    return settings.founders() > 0 && isFirstSeed();
+  }
+
+  private boolean isFirstSeed() {
+    return settings.seeds().getFirst().equals(rpc.self());
   }
 
   private boolean areAllHere() {
