@@ -13,7 +13,7 @@ health between two faults has really seen the first one end.
 
 **The cost.** Health returns up to a second later after a folder was restored or moved.
 
-**Still open.** If the old folder names a group that the node never opens again, the seal stays broken for ten minutes, and `status` does not say so. That was read, not shown, and has no test.
-The way out is the one that the node logs: delete `data/log/seal-*` in the current folder.
+**A second case**, found by reading. If the folder's log named a group that the node never opened again, the seal stayed broken for ten minutes, and `status` did not say so.
+The timer is gone. The node drops such doubts once it has opened all that a refreshed catalog expects there, with no split under way, and reports its replicas as doubted until then.
 
-**The test.** `LastCopyTest.aRestoredFolderIsTrustedAgainOnceTheClusterIsHealthy`, which failed on 3 of its 10 seeds.
+**The tests.** `LastCopyTest.aRestoredFolderIsTrustedAgainOnceTheClusterIsHealthy`, which failed on 3 of its 10 seeds, and `aFolderThatNamesAReplicaWhichHasLeftIsTrustedAgainOnceTheClusterIsHealthy`.

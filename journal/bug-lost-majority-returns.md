@@ -10,4 +10,9 @@ nodes stopped and the third never returns. The second must go on.
 
 **What changed.** The procedure and the command now say to start lost nodes only on empty folders.
 
-**Test.** `RevivalOfShardsTest.lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld`, which is expected to fail.
+A survivor that is only slow can be told from one that is gone, since its kernel accepts connections. That is the likeliest case: one `up` starts all three, and the survivor has the longest log to replay.
+So members that have heard only from others that are starting too wait up to 30 s for such a node, where they waited 1.5 s. The wait has an end because a node may stay frozen.
+
+**Cost.** If two nodes restart together while the third is frozen, the shards serve after 30 s.
+
+**Test.** `RevivalOfShardsTest.lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld`, which is expected to fail. `…WhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased` and `LastCopyTest.twoNodesThatStartTogetherGoOnWithoutOneThatStaysFrozen` show the wait and its end.

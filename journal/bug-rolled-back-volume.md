@@ -8,6 +8,9 @@ Found by a model, testing independently. With its witness cut off, a node whose 
 
 **Still open** if that file goes back too, as with a snapshot of the whole machine. Two executions then look the same to A and C, with C cut off until the end. In one, A loses power at time t and B dies for good. In the other, A and B commit after t, B is cut off, and A's machine goes back to t. The first must go on, or no cluster could restart with a node missing, so the second does too.
 
+Waiting only after a reboot does not help, since a power cut is one too. Nor does a mark of a clean stop, which a snapshot of a stopped machine has. What can be told apart is a witness that is slow to start,
+and [that is now waited for](bug-lost-majority-returns.md) (`LastCopyTest.aMachineThatIsRolledBackWholeWaitsForAWitnessThatIsSlowToStart`).
+
 **Cost.** One more store to a mapped page for each sync, and the option `--notes-dir`.
 
 **Test.** `ShortLogTest`, `LastCopyTest.aDiskThatHasLostWritesWaitsForAWitnessThatStartedOnAnEmptyFolder`. What is open: `OldDiskTest.aMachineThatIsRolledBackWholeWaitsForItsWitness`.

@@ -10,9 +10,6 @@ import org.slf4j.LoggerFactory;
 final class Doubts {
   private static final Logger LOG = LoggerFactory.getLogger(Doubts.class);
 
-  /** A group that has not been opened by then is one that the node no longer has. */
-  private static final long OPENING_SECONDS = 600;
-
   private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
 
   private volatile boolean certain;
@@ -38,6 +35,10 @@ final class Doubts {
     return doubted.contains(group);
   }
 
+  boolean includeAny(Set<Integer> groups) {
+    return !Collections.disjoint(doubted, groups);
+  }
+
   boolean isEmpty() {
     return doubted.isEmpty();
   }
@@ -46,8 +47,7 @@ final class Doubts {
     doubted.remove(group);
   }
 
-  /** Whether the seal may be renewed, so long after the start. */
-  boolean areCleared(Set<Integer> open, long seconds) {
-    return doubted.isEmpty() || (seconds > OPENING_SECONDS && Collections.disjoint(doubted, open));
+  void clearAllBut(Set<Integer> groups) {
+    doubted.retainAll(groups);
   }
 }

@@ -24,6 +24,7 @@ final class Driver {
   private final Lane lane;
   private final Host host;
   private final Post post;
+  private final Wires wires;
   private final Cohorts cohorts;
   private final Map<Integer, GroupMember> members = new LinkedHashMap<>();
 
@@ -44,6 +45,7 @@ final class Driver {
   Driver(Lane lane, Host host, Wires wires) {
     this.lane = lane;
     this.host = host;
+    this.wires = wires;
     post = new Post(wires);
     turn = host.alarm().guard(this::turn);
     cohorts = new Cohorts(lane, host.ceiling(), members::get);
@@ -104,6 +106,10 @@ final class Driver {
       post.add(node, envelope, urgent);
       turnSoon();
     }
+  }
+
+  boolean reaches(String node) {
+    return wires.pulse().reaches(node);
   }
 
   /** Any thread may call. */

@@ -141,9 +141,14 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   @Override
+  public void noteAllOpen() {
+    host.doubts().clearAllBut(members.keySet());
+  }
+
+  @Override
   public List<Integer> doubted() {
     // Until the seal is renewed, a restart would bring back the doubt about every member.
-    boolean renewing = host.doubts().isEmpty() && host.wal().seal().isBroken();
+    boolean renewing = !host.doubts().includeAny(members.keySet()) && host.wal().seal().isBroken();
     return members.keySet().stream()
         .filter(group -> renewing || host.doubts().include(group))
         .sorted()
@@ -243,7 +248,6 @@ public final class RaftReplication implements Replication, Closeable {
 
   private void startChores(Lane lane) {
     Wal wal = host.wal();
-    long startNanos = lane.nanos();
     repeat(
         lane,
         CHORES_MILLIS,
@@ -261,8 +265,7 @@ public final class RaftReplication implements Replication, Closeable {
         lane,
         SEAL_MILLIS,
         () -> {
-          if (host.doubts()
-              .areCleared(members.keySet(), (lane.nanos() - startNanos) / 1_000_000_000)) {
+          if (host.doubts().isEmpty()) {
             host.workers().start(lane, this::renewSeal).await();
           }
         });

@@ -60,6 +60,7 @@ final class Hosting {
   private long birthsFlushed;
   private boolean started;
   private boolean unfinished;
+  private boolean catalogIsCurrent;
 
   Hosting(NodeParts parts, long disk, IntFunction<Site> sites) {
     this.disk = disk;
@@ -128,6 +129,12 @@ final class Hosting {
         });
   }
 
+  /** The catalog's copy has been refreshed since the start. */
+  void noteCatalogIsCurrent() {
+    catalogIsCurrent = true;
+    reconcileSoon();
+  }
+
   /**
    * Called on the parent's lane, so the control lane hears of it before it can see the new range.
    */
@@ -168,6 +175,7 @@ final class Hosting {
     unfinished = true;
     openAll();
     CatalogView view = catalog.view();
+    boolean current = catalogIsCurrent;
     // Until the catalog has this disk, its new members are meant for another.
     boolean registered = Roster.row(view, self).getDisk() == disk;
     boolean behind = !registered;
@@ -194,7 +202,15 @@ final class Hosting {
     }
     openAll();
     unfinished = behind;
+    if (current && !behind && open.stream().noneMatch(group -> isSplitting(view, group))) {
+      replication.noteAllOpen();
+    }
     return DONE;
+  }
+
+  private static boolean isSplitting(CatalogView view, int group) {
+    Change change = Changes.of(view, group);
+    return change != null && change.getChild() != 0;
   }
 
   private void openAll() {

@@ -169,6 +169,7 @@ public final class Membership {
     parts.catalog().startFeed();
     boolean known = admission.isKnown();
     Promise<Done> registered = lane.start(admission::register);
+    registered.onDone(unused -> hosting.noteCatalogIsCurrent());
     if (!known) {
       registered.await();
     }

@@ -23,6 +23,9 @@ public interface Replication {
    */
   void applyWholeLog(int group, StateMachine machine);
 
+  /** Every member that a current catalog expects here is open, so no other log will be used. */
+  void noteAllOpen();
+
   /** The groups whose members here wait for every voter, since their disk may be old. */
   List<Integer> doubted();
 

@@ -91,6 +91,11 @@ public final class SimReplication {
       }
 
       @Override
+      public void noteAllOpen() {
+        replication.noteAllOpen();
+      }
+
+      @Override
       public List<Integer> doubted() {
         return replication.doubted();
       }

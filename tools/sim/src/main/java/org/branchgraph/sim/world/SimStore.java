@@ -134,7 +134,7 @@ public final class SimStore implements Store {
   }
 
   /** Returns what takes it back to its last flush before now. */
-  Runnable backUp() {
+  public Runnable backUp() {
     @Nullable Treap[] copy = flushed;
     return () -> {
       current = copy;

@@ -8,6 +8,7 @@ import static org.branchgraph.sim.control.Checks.entities;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.shard.Replica;
@@ -63,6 +64,79 @@ class LastCopyTest {
           cluster.nodes().forEach(SimNode::start);
 
           assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void aFolderThatNamesAReplicaWhichHasLeftIsTrustedAgainOnceTheClusterIsHealthy() {
+    Seeds.run(
+        4,
+        world -> {
+          SimSpec spec = SimSpec.of(3).withShards(1, 1).withRules(rules -> rules.setBalance(false));
+          SimCluster cluster = filled(world, spec);
+          SimNode joiner = cluster.addNode();
+          world.await("the joiner", 30_000, joiner::isReady);
+          world.sleep(2000);
+          move(cluster, 2, "n2", joiner.name());
+          joiner.host().store().flush();
+          Runnable forgetTheReplica = joiner.host().store().backUp();
+          move(cluster, 1, "n2", joiner.name());
+          joiner.crash();
+          forgetTheReplica.run();
+          joiner.host().folder().move();
+          move(cluster, 1, joiner.name(), "n2");
+
+          joiner.start();
+          world.await("health", 30_000, () -> joiner.isReady() && cluster.problems().isEmpty());
+          world.sleep(3000);
+
+          assertThat(joiner.host().folder().isBroken()).isFalse();
+        });
+  }
+
+  private static void move(SimCluster cluster, int shard, String from, String to) {
+    MoveRequest move = MoveRequest.newBuilder().setShard(shard).setFrom(from).setTo(to).build();
+    cluster.client(cluster.node(0)).call(ClusterGrpc.getMoveReplicaMethod(), move);
+    cluster.world().sleep(10_000);
+  }
+
+  @Test
+  void aMachineThatIsRolledBackWholeWaitsForAWitnessThatIsSlowToStart() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          cluster.node(2).crash();
+          Runnable restore = cluster.node(0).host().backUp();
+          create(cluster.client().branch("main"), "e", ENTITIES);
+          cluster.nodes().forEach(SimNode::crash);
+          restore.run();
+          cluster.node(0).host().folder().renew();
+
+          cluster.nodes().forEach(SimNode::start);
+          cluster.node(1).pause();
+          world.sleep(20_000);
+          cluster.node(1).resume();
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void twoNodesThatStartTogetherGoOnWithoutOneThatStaysFrozen() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(3));
+          cluster.node(0).pause();
+          cluster.nodes().subList(1, 3).forEach(SimNode::crash);
+          cluster.nodes().subList(1, 3).forEach(SimNode::start);
+          world.sleep(40_000);
+
+          create(cluster.client(cluster.node(1)).branch("main"), "later", ENTITIES);
+
+          assertThat(entities(cluster.client(cluster.node(2)).branch("main")))
+              .isGreaterThan(2 * ENTITIES);
         });
   }
 

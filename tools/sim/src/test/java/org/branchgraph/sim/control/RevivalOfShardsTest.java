@@ -245,6 +245,33 @@ class RevivalOfShardsTest {
   }
 
   @Test
+  void lostNodesThatStartWhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = revivedOnFirstNode(world);
+          SimBranch main = cluster.client().branch("main");
+          cluster.node(0).pause();
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(5000);
+          world.start(
+              () -> {
+                world.sleep(20_000);
+                cluster.node(0).resume();
+              });
+
+          SimBranch old = cluster.client(cluster.node(1)).branch(main);
+          ErrorCode refusal =
+              ClientError.codeOf(() -> old.write(tx -> tx.create("new0", "T", Map.of())));
+          world.sleep(20_000);
+
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(refusal != null || ids(cluster.client().branch("main")).contains("new0"))
+              .isTrue();
+        });
+  }
+
+  @Test
   @ExpectedToFail("two lost nodes cannot tell this from a restart with the third node down")
   void lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld() {
     Seeds.run(
