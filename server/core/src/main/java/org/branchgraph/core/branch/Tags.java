@@ -79,6 +79,7 @@ record Tags(Gateway gateway) {
               change.requireUnchanged(update, Table.PINS, key(branch, name));
               requireMayDelete(caller, branch, pin);
               update.remove(Table.PINS, key(branch, name));
+              Pins.letLinger(update, pin, gateway.clock().now());
               return Receipt.newBuilder().setStamp(pin.getStamp());
             });
     String branch = gateway.catalog().view().nameOf(request.getBranch());

@@ -10,6 +10,9 @@ public final class Pins {
   /** The owner of tags. */
   public static final String TAG = "/tag/";
 
+  /** The stamps of deleted tags, which stay readable for the transactions that are open at them. */
+  public static final Table<Pin> LINGERING = new Table<>("lingering-pin", Pin.parser());
+
   private Pins() {}
 
   public static Pin of(int branch, long stamp) {
@@ -27,6 +30,19 @@ public final class Pins {
 
   public static boolean hold(CatalogView catalog, int branch, long stamp) {
     return on(catalog, branch).values().stream().anyMatch(pin -> pin.getStamp() == stamp);
+  }
+
+  /** The time tells it from an earlier deletion, whose transactions may end sooner. */
+  public static void letLinger(Catalog.Update update, Pin pin, long now) {
+    update.put(LINGERING, prefix(pin.getBranch(), pin.getStamp()) + now, pin);
+  }
+
+  public static boolean linger(CatalogView catalog, int branch, long stamp) {
+    return !catalog.rows(LINGERING, prefix(branch, stamp)).isEmpty();
+  }
+
+  private static String prefix(int branch, long stamp) {
+    return branch + "/" + stamp + "/";
   }
 
   /** Whether the key goes on in this way after its branch, whichever that is. */

@@ -227,7 +227,8 @@ public final class Views {
         && !branch.getMirror()
         && stamp < now.horizon()
         && stamp != branch.getForkedAt()
-        && !Pins.hold(now, branch.getId(), stamp)) {
+        && !Pins.hold(now, branch.getId(), stamp)
+        && !Pins.linger(now, branch.getId(), stamp)) {
       throw EXPIRED.because("stamp " + stamp + " is past retention, and its tag is gone");
     }
   }

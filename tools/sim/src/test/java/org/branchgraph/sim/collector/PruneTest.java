@@ -205,6 +205,32 @@ class PruneTest {
   }
 
   @Test
+  void openSnapshotOutlastsItsTag() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          set(scene.main, 1);
+          Tag.Builder tag = Tag.newBuilder().setBranch("main").setName("latest");
+          scene.client.call(
+              BranchesGrpc.getCreateTagMethod(), tag.setStamp(set(scene.main, 2)).build());
+          set(scene.main, 3);
+          set(scene.main, 4);
+          scene.awaitVersions("a", 4);
+          SimTransaction open = scene.main.at(tag.getStamp());
+          present(open, "root");
+
+          scene.client.call(BranchesGrpc.getDeleteTagMethod(), tag.build());
+          scene.world.sleep(10 * Scene.RETENTION_MILLIS);
+
+          assertThat(open.number("a", "n")).isEqualTo(2);
+          assertThat(ClientError.codeOf(() -> scene.main.at(tag.getStamp()).get("a")))
+              .isEqualTo(ErrorCode.EXPIRED);
+          open.rollback();
+          scene.awaitVersions("a", 3);
+        });
+  }
+
+  @Test
   void openSnapshotHoldsTheHorizon() {
     Scene.play(
         scene -> {

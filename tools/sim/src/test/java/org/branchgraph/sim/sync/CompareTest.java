@@ -163,14 +163,27 @@ class CompareTest {
           SimBranch main = site.branch("main");
           main.write(tx -> tx.create("a", "T", Map.of()));
           long first = main.write(tx -> tx.set("a", Map.of("series", "first")));
-          for (int i = 0; i < 20; i++) {
-            String series = i + "x".repeat(4 << 20);
+          world.sleep(1000);
+          for (int i = 0; i < 5; i++) {
+            String series = i + "x".repeat(1 << 20);
             main.write(tx -> tx.set("a", Map.of("series", series)));
+          }
+          world.sleep(1000);
+          ByteString key = Keys.prop("a", "series");
+          for (SimNode node : site.cluster.nodes()) {
+            // As many commits would take minutes.
+            Store store = node.host().store();
+            byte[] value = store.get(Column.GRAPH, Keys.stored(main.id(), key, first));
+            Batch repeats = new Batch();
+            for (int i = 1; i <= 100_000; i++) {
+              repeats.put(Column.GRAPH, Keys.stored(main.id(), key, first + i), value);
+            }
+            store.write(repeats);
           }
           site.assertSound();
 
           Batch loss = new Batch();
-          loss.delete(Column.GRAPH, Keys.stored(main.id(), Keys.prop("a", "series"), first));
+          loss.delete(Column.GRAPH, Keys.stored(main.id(), key, first));
           site.cluster.node(0).host().store().write(loss);
 
           assertThat(site.inspector.check(List.of("main")).problems())

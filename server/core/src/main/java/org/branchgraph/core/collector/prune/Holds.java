@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
@@ -66,6 +67,7 @@ final class Holds {
                 }
               }
             });
+    catalog.rows(Pins.LINGERING, "").values().forEach(pin -> add(pin.getBranch(), pin.getStamp()));
     merged = new Relatives(merging.stream());
     for (Branch trunk : trunks) {
       Stream<Relative> others = merging.stream().filter(each -> each.layer() != trunk.getId());

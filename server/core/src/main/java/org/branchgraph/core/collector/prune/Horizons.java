@@ -1,7 +1,13 @@
 package org.branchgraph.core.collector.prune;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Fences;
@@ -18,6 +24,7 @@ public final class Horizons {
   private static final int STEPS_PER_RETENTION = 100;
 
   private static final long UPDATE_MILLIS = 5000;
+  private static final int RELEASES_PER_UPDATE = 500;
 
   /** One row: journals may be dropped below it. */
   private static final Table<Milestone> JOURNAL = new Table<>("journal", Milestone.parser());
@@ -39,7 +46,9 @@ public final class Horizons {
   public void raise(long limit) {
     // Read before the poll: a snapshot that the poll misses is taken later, within retention.
     Ages ages = gateway.ages();
+    Map<String, Pin> lingering = gateway.catalog().view().rows(Pins.LINGERING, "");
     Fences.Poll poll = fences.poll();
+    release(lingering, poll);
     CatalogView catalog = gateway.catalog().view();
     long horizon = Math.min(Math.min(limit, ages.ago(catalog.retention())), poll.oldestSnapshot());
     if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
@@ -57,6 +66,21 @@ public final class Horizons {
                 update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
               }
             });
+  }
+
+  /** Lets go of the deleted tags at which the later poll has shown no transaction to be open. */
+  private void release(Map<String, Pin> lingering, Fences.Poll poll) {
+    Map<String, Pin> unread =
+        Maps.filterValues(lingering, pin -> pin.getStamp() < poll.oldestSnapshot());
+    if (poll.unheardSince() == Long.MAX_VALUE) {
+      for (List<String> keys : Iterables.partition(unread.keySet(), RELEASES_PER_UPDATE)) {
+        gateway
+            .catalog()
+            .change(
+                gateway.lane().deadline(UPDATE_MILLIS),
+                update -> keys.forEach(key -> update.remove(Pins.LINGERING, key)));
+      }
+    }
   }
 
   /** A shard with an undecided prepare will ask the other participants' journals about it. */
