@@ -7,18 +7,35 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import grpc
 import pandas as pd
 import pytest
 from cluster import eventually
 
-from branchgraph import Branch, OutcomeUnknown, Transaction, _branch, _conversation, connect
+from branchgraph import (
+    Branch,
+    InvalidArgument,
+    OutcomeUnknown,
+    Transaction,
+    _branch,
+    _conversation,
+    connect,
+)
 from branchgraph._errors import NodeLost
 from branchgraph._nodes import Attempts
 from branchgraph._session import STAYS, Session, Waiter
 from branchgraph.v1 import branches_pb2, graph_pb2
-from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Request, Requests
+from branchgraph.v1.transactions_pb2 import (
+    Committed,
+    Entities,
+    Found,
+    Replies,
+    Reply,
+    Request,
+    Requests,
+)
 
 
 def committed(stamp: int) -> Reply:
@@ -37,6 +54,7 @@ class Scripted:
         self.received: list[Request] = []
         self.others: list[str] = []
         self.ends_sessions = False
+        self.bytes_max = 1 << 30
         self.server = grpc.server(ThreadPoolExecutor(16))
         session = grpc.stream_stream_rpc_method_handler(
             self._session, Requests.FromString, Replies.SerializeToString
@@ -51,9 +69,11 @@ class Scripted:
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
 
-    def _session(self, batches: Iterator[Requests], context: object) -> Iterator[Replies]:
+    def _session(self, batches: Iterator[Requests], context: Any) -> Iterator[Replies]:
         yield Replies(nodes=self.others)
         for batch in batches:
+            if batch.ByteSize() > self.bytes_max:
+                context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too heavy")
             if self.ends_sessions:
                 self.ends_sessions = False
                 return
@@ -120,6 +140,25 @@ def test_a_refused_piece_does_not_hide_an_unknown_one(nodes: list[Scripted]) -> 
         main_of(nodes[0]).write_frame(frame)
     nodes[0].script = lambda request: committed(5)
     assert unknown.value.resolve() is None
+
+
+def test_a_commit_that_is_too_heavy_is_refused_once_and_others_lose_only_their_node(
+    nodes: list[Scripted],
+) -> None:
+    node = nodes[0]
+    node.bytes_max = 50_000
+    nothing = Reply(snapshot=1, entities=Entities(found=[Found()]))
+    node.script = lambda request: committed(0) if request.HasField("resolve") else nothing
+    main = main_of(node)
+    other, heavy = main.transaction("weak"), main.transaction("weak")
+    other.get("a")
+    heavy.set("a", {"series": "x" * 100_000})
+
+    with pytest.raises(InvalidArgument, match="too heavy"):
+        heavy.commit()
+    assert sum(each.HasField("resolve") for each in node.received) == 1
+    with pytest.raises(NodeLost):
+        other.get("b")
 
 
 def test_a_commit_is_resolved_after_its_database_was_closed(nodes: list[Scripted]) -> None:

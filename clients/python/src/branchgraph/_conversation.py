@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 from branchgraph._errors import (
     CutOff,
     Error,
+    InvalidArgument,
     NodeLost,
     NotFound,
     OutcomeUnknown,
@@ -313,6 +314,8 @@ class Conversation:
         cause: Error
         try:
             reply = self._receive(attempt)
+        except InvalidArgument as refusal:
+            cause = refusal
         except Error as lost:
             cause = NodeLost(f"nothing was committed; {lost}")
         else:

@@ -83,12 +83,13 @@ _Outgoing = tuple[bytes, bool]
 class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("number", "ready", "reply", "size")
+    __slots__ = ("number", "ready", "refusal", "reply", "size")
 
     def __init__(self, number: int, size: int = 0) -> None:
         self.number = number
         self.size = size
         self.reply: Reply | None = None
+        self.refusal: Error | None = None
         self.ready = threading.Lock()
         self.ready.acquire()
 
@@ -175,7 +176,7 @@ class Session:
         finally:
             self._waiters.pop(waiter.number, None)
         if waiter.reply is None:
-            raise self._end_error()
+            raise waiter.refusal or self._end_error()
         return waiter.reply
 
     def roll_back(self, transaction: int) -> None:
@@ -335,7 +336,7 @@ class Session:
             for replies in self._stream:
                 self._receive(replies)
         except grpc.RpcError as failure:
-            self.end = self.end or from_rpc(self.address, failure)
+            self.end = self.end or self._blame(from_rpc(self.address, failure))
         finally:
             self.end = self.end or NodeLost.at(self.address, "it ended the session")
             self._outbox.put(None)
@@ -347,6 +348,18 @@ class Session:
                 self._second_line._abort(self.end)
             if self.greeted:
                 self._cluster.keep_in_touch()
+
+    def _blame(self, error: Error) -> Error:
+        """A node ends the stream over a message that it has no room for, and cannot say which.
+
+        If only one request is large, that one is refused. All others have just lost their node.
+        """
+        if not (self.greeted and isinstance(error, InvalidArgument)):
+            return error
+        large = [each for each in list(self._waiters.values()) if each.size > _LARGE_BYTES]
+        if len(large) == 1:
+            large[0].refusal = error
+        return NodeLost.at(self.address, f"it ended the session over a request: {error}")
 
     def _receive(self, replies: Replies) -> None:
         self._heard_at = monotonic()

@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import java.util.concurrent.TimeUnit;
 import org.branchgraph.api.Request;
+import org.jspecify.annotations.Nullable;
 
 /** One request of a session. Exactly one of its two callbacks is called. */
 abstract class Call {
@@ -28,6 +29,9 @@ abstract class Call {
 
   /** Its size, once it is sent. */
   int bytes;
+
+  /** Set if the node has ended the session over this call. */
+  @Nullable BranchgraphException refusal;
 
   Call(Request.Builder request, long deadline, int patience) {
     this.request = request;

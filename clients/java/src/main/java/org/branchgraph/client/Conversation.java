@@ -274,7 +274,8 @@ final class Conversation {
                   var answer = new Answer();
                   answer.committed = Committed.newBuilder().setStamp(stamp).build();
                   succeed(answer);
-                } else if (cause.code() == ErrorCode.INTERNAL) {
+                } else if (cause.code() == ErrorCode.INTERNAL
+                    || cause.code() == ErrorCode.INVALID_ARGUMENT) {
                   fail(cause);
                 } else {
                   var lost =

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -251,10 +252,27 @@ final class Session extends ClientCall.Listener<Answers> {
 
   @Override
   public void onClose(Status status, Metadata trailers) {
-    close(
+    BranchgraphException cause =
         status.isOk()
             ? new NodeLostException(node.address(), "it ended the session")
-            : BranchgraphException.of(node.address(), status, trailers));
+            : BranchgraphException.of(node.address(), status, trailers);
+    onLoop(() -> shut(blame(cause)));
+  }
+
+  /**
+   * A node ends the stream over a message that it has no room for, and cannot say which. If only
+   * one request is large, that one is refused. All others have just lost their node.
+   */
+  private BranchgraphException blame(BranchgraphException cause) {
+    if (!greeted || !(cause instanceof InvalidArgumentException)) {
+      return cause;
+    }
+    List<Call> large = awaited.values().stream().filter(call -> call.bytes > LARGE_BYTES).toList();
+    if (large.size() == 1) {
+      large.get(0).refusal = cause;
+    }
+    return new NodeLostException(
+        node.address(), "it ended the session over a request: " + cause.getMessage());
   }
 
   private void receive(Answers answers) {
@@ -386,7 +404,7 @@ final class Session extends ClientCall.Listener<Answers> {
     List<Call> lost = List.copyOf(awaited.values());
     awaited.clear();
     loop.count(-lost.size());
-    lost.forEach(call -> call.failed(cause));
+    lost.forEach(call -> call.failed(Objects.requireNonNullElse(call.refusal, cause)));
     failUnsent();
     if (greeted) {
       node.sessionEnded();

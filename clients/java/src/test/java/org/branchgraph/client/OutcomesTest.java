@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.branchgraph.client.ScriptedNode.CRASH;
+import static org.branchgraph.client.ScriptedNode.TOO_HEAVY;
 import static org.branchgraph.client.ScriptedNode.committed;
 import static org.branchgraph.client.ScriptedNode.problem;
 
@@ -57,6 +58,24 @@ class OutcomesTest {
     first.script = request -> committed(3);
 
     assertThat(unknown.resolve()).hasValue(3);
+  }
+
+  @Test
+  void aCommitThatIsTooHeavyIsRefusedOnceAndOthersLoseOnlyTheirNode() {
+    first.script =
+        request ->
+            request.hasCommit()
+                ? TOO_HEAVY
+                : request.hasResolve() ? committed(0) : readOrCommit(request);
+    Branch main = connect(Duration.ofMinutes(1), first.address());
+    Transaction other = main.transaction(Isolation.WEAK);
+    other.get("a");
+    Transaction heavy = main.transaction(Isolation.WEAK);
+    heavy.set("a", Map.of("series", "x".repeat(100_000)));
+
+    assertThatThrownBy(heavy::commit).isInstanceOf(InvalidArgumentException.class);
+    assertThat(first.commits()).hasSize(1);
+    assertThatThrownBy(() -> other.get("b")).isInstanceOf(NodeLostException.class);
   }
 
   @Test

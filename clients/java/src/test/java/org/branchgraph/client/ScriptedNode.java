@@ -34,6 +34,9 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   /** In place of a reply: nothing is heard from the node ever again. */
   static final Reply.Builder FREEZE = Reply.newBuilder();
 
+  /** In place of a reply: the stream ends, as over a message that is too heavy for the heap. */
+  static final Reply.Builder TOO_HEAVY = Reply.newBuilder();
+
   final List<Request> received = new CopyOnWriteArrayList<>();
   volatile Function<Request, Reply.Builder> script = request -> committed(1);
   final List<String> lanesAskedFor = new CopyOnWriteArrayList<>();
@@ -114,8 +117,9 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
         continue;
       }
       Reply.Builder reply = script.apply(request);
-      if (reply == CRASH) {
-        client.onError(Status.UNAVAILABLE.asException());
+      if (reply == CRASH || reply == TOO_HEAVY) {
+        client.onError(
+            (reply == CRASH ? Status.UNAVAILABLE : Status.INVALID_ARGUMENT).asException());
         return;
       }
       frozen |= reply == FREEZE;
