@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from types import SimpleNamespace
 from typing import Any
 
 import pandas as pd
@@ -9,7 +10,8 @@ import pytest
 
 from branchgraph import Branch, Conflict, Transaction
 from branchgraph._conversation import Conversation
-from branchgraph.v1.frames_pb2 import ReadFrame
+from branchgraph._inherited import InheritedFrames
+from branchgraph.v1.frames_pb2 import Inheritance, ReadFrame
 from branchgraph.v1.transactions_pb2 import Reply, Request
 
 TYPES = ["Reach"] * 60 + ["Gauge"] * 10 + ["Dam", ""]
@@ -229,3 +231,13 @@ def test_hubs_and_wide_entities_amid_what_is_inherited(branch: Branch) -> None:
         return [rows(tx.entities_frame(props=["km", "p0", "p9999"])), rows(links)]
 
     assert branch.fork(f"{branch.name}-fork").run(read) == branch.run(read)
+
+
+def test_rows_from_before_a_revival_are_not_used(branch: Branch) -> None:
+    frames = InheritedFrames(branch._nodes)
+
+    def fetch() -> Any:
+        return SimpleNamespace(size=0)
+
+    kept = [frames.get(Inheritance(revivals=count), ReadFrame(), fetch) for count in (0, 0, 1)]
+    assert kept[0] is kept[1] is not kept[2]

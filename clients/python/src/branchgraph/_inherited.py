@@ -40,10 +40,10 @@ class InheritedFrames:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._lock = threading.Lock()
-        self._entries: OrderedDict[tuple[int, int, bytes], _Entry] = OrderedDict()
+        self._entries: OrderedDict[tuple[int, int, int, bytes], _Entry] = OrderedDict()
 
     def get(self, base: Inheritance, query: ReadFrame, fetch: Callable[[], "Rows"]) -> "Rows":
-        key = base.parent, base.generation, query.SerializeToString()
+        key = base.parent, base.generation, base.revivals, query.SerializeToString()
         with self._lock:
             entry = self._entries.setdefault(key, _Entry())
             self._entries.move_to_end(key)

@@ -54,18 +54,20 @@ class FramePage(_message.Message):
     def __init__(self, frames: _Optional[_Iterable[_Union[Frame, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., ids_left: _Optional[int] = ..., inheritance: _Optional[_Union[Inheritance, _Mapping]] = ..., dropped: _Optional[_Iterable[_Union[Frame, _Mapping]]] = ...) -> None: ...
 
 class Inheritance(_message.Message):
-    __slots__ = ["generation", "now", "parent", "stamp", "trusted_from"]
+    __slots__ = ["generation", "now", "parent", "revivals", "stamp", "trusted_from"]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
+    REVIVALS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     TRUSTED_FROM_FIELD_NUMBER: _ClassVar[int]
     generation: int
     now: int
     parent: int
+    revivals: int
     stamp: int
     trusted_from: int
-    def __init__(self, parent: _Optional[int] = ..., generation: _Optional[int] = ..., stamp: _Optional[int] = ..., now: _Optional[int] = ..., trusted_from: _Optional[int] = ...) -> None: ...
+    def __init__(self, parent: _Optional[int] = ..., generation: _Optional[int] = ..., stamp: _Optional[int] = ..., now: _Optional[int] = ..., trusted_from: _Optional[int] = ..., revivals: _Optional[int] = ...) -> None: ...
 
 class ReadFrame(_message.Message):
     __slots__ = ["cursor", "ids", "links", "only_props", "part", "props", "type"]

@@ -15,6 +15,8 @@ public enum Figure {
   PURGES,
   /** How many times a partner has been forgotten. */
   PARTNERS_FORGOTTEN,
+  /** How many groups have been revived. What clients keep from before one may have been lost. */
+  REVIVALS,
   /** The catalog's version up to which {@link Receipts} may be gone. */
   RECEIPTS_DISCARDED,
   /** See {@link OldImports.Survey}. */

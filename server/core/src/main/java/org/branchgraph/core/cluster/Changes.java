@@ -81,6 +81,7 @@ public final class Changes {
   static void revive(Catalog.Update update, int id, Member survivor) {
     Shard.Builder group = Groups.require(update, id).toBuilder().setRevivedFrom(survivor);
     Groups.put(update, group.clearMembers().addMembers(newMember(update, survivor.getNode())));
+    Figure.REVIVALS.set(update, Figure.REVIVALS.in(update) + 1);
     Change change = of(update, id);
     if (change != null && change.getChild() == 0) {
       update.remove(TABLE, Integer.toString(id));

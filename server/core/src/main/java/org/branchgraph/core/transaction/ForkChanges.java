@@ -9,6 +9,8 @@ import org.branchgraph.api.Inheritance;
 import org.branchgraph.api.ReadFrame;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.FrameWriter;
 import org.branchgraph.core.graph.Keys;
@@ -32,10 +34,8 @@ record ForkChanges(Frame dropped, List<ByteString> entities, Page links) {
   static @Nullable Inheritance inheritance(
       Transaction transaction, Clock clock, long uptimeMillis) {
     Branch fork = transaction.branch();
-    Branch parent =
-        fork.getParent() == 0
-            ? null
-            : transaction.layers().catalog().view().branch(fork.getParent());
+    CatalogView catalog = transaction.layers().catalog().view();
+    Branch parent = fork.getParent() == 0 ? null : catalog.branch(fork.getParent());
     boolean beforeFork = transaction.snapshot() != 0 && transaction.snapshot() < fork.getForkedAt();
     if (parent == null || fork.getMirror() || beforeFork || !transaction.isPlain()) {
       return null;
@@ -45,6 +45,7 @@ record ForkChanges(Frame dropped, List<ByteString> entities, Page links) {
         .setParent(parent.getId())
         .setGeneration(BranchRef.of(parent).generation())
         .setStamp(fork.getForkedAt())
+        .setRevivals(Figure.REVIVALS.in(catalog))
         .setNow(now)
         .setTrustedFrom(now - uptimeMillis * Stamps.MILLISECOND)
         .build();

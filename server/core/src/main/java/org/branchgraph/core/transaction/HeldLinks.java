@@ -3,6 +3,7 @@ package org.branchgraph.core.transaction;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.LinksVersion;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageWriter;
@@ -29,8 +30,11 @@ final class HeldLinks {
 
     this.transaction = transaction;
     this.snapshot = snapshot;
+    CatalogView catalog = transaction.layers().catalog().view();
     origin =
-        Figure.CLUSTER_ID.in(transaction.layers().catalog().view()) + transaction.branch().getId();
+        Figure.CLUSTER_ID.in(catalog)
+            + (Figure.REVIVALS.in(catalog) << Integer.SIZE)
+            + transaction.branch().getId();
   }
 
   /** Null if the transaction's reads are not of a kind that a client may keep. */

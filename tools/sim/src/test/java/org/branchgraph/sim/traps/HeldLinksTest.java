@@ -8,9 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Get;
+import org.branchgraph.api.Inheritance;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.ReadFrame;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Merger;
@@ -92,6 +97,41 @@ class HeldLinksTest {
 
           assertThat(held.read(stage.via(0).weak()).changes()).isNull();
         });
+  }
+
+  @Test
+  void nothingThatAClientKeptFromBeforeARevivalIsUsed() {
+    Stage.playOnce(
+        stage -> {
+          fill(stage.main, stage.left, stage.right);
+          stage.world.sleep(1000);
+          stage.cluster.replication().hold(stage.rightShard, stage.node(0).address());
+          SimBranch most = stage.via(1);
+          most.write(tx -> tx.link(stage.right, "lost", stage.right));
+          Holder held = Holder.nothing(stage.right).read(most.weak());
+          long revivals = inheritanceOf(most.fork("before")).getRevivals();
+
+          ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
+          for (SimNode lost : List.of(stage.node(1), stage.node(2))) {
+            lost.crash();
+            revive.addLost(lost.name());
+          }
+          stage.world.sleep(20_000);
+          stage
+              .cluster
+              .client(stage.node(0))
+              .call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+          stage.world.sleep(15_000);
+
+          assertThat(held.read(stage.via(0).weak()).links()).isEmpty();
+          assertThat(inheritanceOf(stage.via(0).fork("after")).getRevivals())
+              .isNotEqualTo(revivals);
+        });
+  }
+
+  private static Inheritance inheritanceOf(SimBranch fork) {
+    var changes = ReadFrame.newBuilder().setPart(ReadFrame.Part.CHANGES);
+    return fork.weak().send(Request.newBuilder().setFrame(changes)).getFrame().getInheritance();
   }
 
   @Test
