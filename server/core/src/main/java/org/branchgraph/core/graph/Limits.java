@@ -65,6 +65,10 @@ public final class Limits {
     }
   }
 
+  public static boolean fit(PropsSize props) {
+    return props.bytes() <= PROPS_BYTES_MAX && props.count() <= PROPS_MAX;
+  }
+
   /** An entity that an earlier release let grow past a limit may stay there, but not grow. */
   public static void checkGrowth(String id, PropsSize before, PropsSize after) {
     if (after.bytes() > Math.max(before.bytes(), PROPS_BYTES_MAX)) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cuts {
   private static final int ENTITIES_AT_ONCE = 1000;
+  private static final int SOURCES_ALONE_MAX = 1000;
   private static final int READS_MIN = 256;
   private static final int REMOVALS_PER_READ = 25;
   private static final int READS_PER_PAGE_OF_CHANGES = 16;
@@ -51,11 +52,18 @@ final class Cuts {
   private final Reach inTarget;
   private final Set<String> followed = new HashSet<>();
   private final Set<String> lost = new LinkedHashSet<>();
+  private final Set<String> sourcesAlone;
   private boolean anyCut;
   private long readsLeft = Long.MAX_VALUE;
 
-  /** The merged graph is the target under what is written, tombstones included. */
-  Cuts(Sides sides, Side written, Reach.Roots roots, Memory memory) {
+  /**
+   * The merged graph is the target under what is written, tombstones included.
+   *
+   * @param sourcesAlone collects, over all searches of a merge, what is cut off and would be lost
+   *     if the target came to reach it
+   */
+  Cuts(Sides sides, Side written, Reach.Roots roots, Set<String> sourcesAlone, Memory memory) {
+    this.sourcesAlone = sourcesAlone;
     this.sides = sides;
     this.written = written;
     this.memory = memory;
@@ -95,8 +103,33 @@ final class Cuts {
     }
   }
 
+  /**
+   * Whether something may be lost by changes that the target made after the first search. What it
+   * newly reaches lies below an added link, or an earlier search has come to it.
+   */
+  boolean mayLoseBy(ChangePage changes) {
+    follow(changes);
+    List<ByteString> added =
+        changes.list().stream()
+            .filter(change -> change.before() == null && change.after() != null)
+            .map(Change::key)
+            .filter(Edits::leadsToEntity)
+            .toList();
+    if (!added.isEmpty()) {
+      if (sourcesAlone.size() >= SOURCES_ALONE_MAX) {
+        return true;
+      }
+      Set<String> open = new LinkedHashSet<>(sourcesAlone);
+      added.stream()
+          .filter(key -> !Keys.isKept(key))
+          .forEach(link -> open.add(Keys.rest(link).get(1)));
+      followExisting(open);
+    }
+    return !lost.isEmpty();
+  }
+
   /** Searches from the removals among the target's changes. */
-  void follow(ChangePage changes) {
+  private void follow(ChangePage changes) {
     spend(READS_PER_PAGE_OF_CHANGES);
     followFrom(
         changes.list().stream()
@@ -139,9 +172,13 @@ final class Cuts {
       keys.stream().filter(Keys::isKept).forEach(key -> open.add(Keys.entity(key)));
       Detours.without(merged, keys.stream().filter(key -> !Keys.isKept(key)).toList())
           .forEach(link -> open.add(Keys.rest(link).get(1)));
-      merged.missing(open).forEach(open::remove);
-      followDown(new ArrayDeque<>(open));
+      followExisting(open);
     }
+  }
+
+  private void followExisting(Set<String> ids) {
+    merged.missing(ids).forEach(ids::remove);
+    followDown(new ArrayDeque<>(ids));
   }
 
   private void followDown(Deque<String> open) {
@@ -152,7 +189,12 @@ final class Cuts {
       }
       List<String> cut = inMerged.filter(some, false).stream().filter(followed::add).toList();
       anyCut |= !cut.isEmpty();
-      lost.addAll(inTarget.filter(inSource.filter(cut, true), true));
+      List<String> sources = inSource.filter(cut, true);
+      lost.addAll(inTarget.filter(sources, true));
+      sources.stream()
+          .filter(id -> !lost.contains(id) && !sourcesAlone.contains(id))
+          .limit(SOURCES_ALONE_MAX - sourcesAlone.size())
+          .forEach(sourcesAlone::add);
       List<Span> links =
           cut.stream()
               .filter(id -> !lost.contains(id))

@@ -24,7 +24,12 @@ final class Edits {
 
   /** Whether the root may reach less after this is written: it removes a link, or releases. */
   static boolean cuts(ByteString key, boolean live) {
-    return !live && (Keys.part(key) == Part.OUT || Keys.isKept(key));
+    return !live && leadsToEntity(key);
+  }
+
+  /** Whether the record is a link's outgoing one, or keeps its entity. */
+  static boolean leadsToEntity(ByteString key) {
+    return Keys.part(key) == Part.OUT || Keys.isKept(key);
   }
 
   long entities() {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -16,6 +17,7 @@ import org.branchgraph.core.cluster.RoomCheck;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -205,10 +207,29 @@ final class LargeMerge {
     Predicate<ChangePage> bears =
         page ->
             spool.touches(page.list().stream().flatMap(LargeMerge::affected).distinct().toList())
+                || overfills(page, later, merge, spool)
                 || merge.cutsOffWith(page, later, spool);
     boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));
     checked = stamp;
     return holds;
+  }
+
+  /** Each side's props may be within the limits, and not both together. */
+  private static boolean overfills(ChangePage page, View later, Merge merge, Spool spool) {
+    List<String> grown =
+        page.list().stream()
+            .filter(
+                change ->
+                    change.part() == Part.PROP && size(change.after()) > size(change.before()))
+            .map(change -> Keys.entity(change.key()))
+            .distinct()
+            .toList();
+    return spool.touches(Lists.transform(grown, Entities::body))
+        && merge.overfillsAny(grown, later, spool);
+  }
+
+  private static int size(@Nullable ByteString value) {
+    return value == null ? 0 : value.size();
   }
 
   /** A header bears on all of its entity's records, and each of them on the header. */

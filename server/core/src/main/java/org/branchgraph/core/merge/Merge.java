@@ -1,10 +1,13 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -23,9 +26,11 @@ import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.PropsSize;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
@@ -55,6 +60,7 @@ final class Merge {
   private final UnaryOperator<Side> checked;
   private final Uncollected uncollected;
   private final Conflicts conflicts = new Conflicts();
+  private final Set<String> sourcesAlone = new LinkedHashSet<>();
   private boolean sourceHasCommits;
   private int basesCount = 1;
   private long hashesDone;
@@ -179,12 +185,16 @@ final class Merge {
   boolean cutsOffWith(ChangePage changes, View later, Outcome outcome) {
     return cutting != null
         && searchCuts(
-            cutting.withTarget(side(() -> later)),
-            outcome,
-            cuts -> {
-              cuts.follow(changes);
-              return !cuts.lost().isEmpty();
-            });
+            cutting.withTarget(side(() -> later)), outcome, cuts -> cuts.mayLoseBy(changes));
+  }
+
+  /** Whether any of the entities would have too many props, with the outcome on a later target. */
+  boolean overfillsAny(List<String> ids, View later, Outcome outcome) {
+    return Iterators.any(
+        side(() -> later).under(outcome.written()).states(ids),
+        state ->
+            state != null
+                && (state.getSummarized() || !Limits.fit(PropsSize.of(state.getPropsList()))));
   }
 
   /**
@@ -196,7 +206,7 @@ final class Merge {
   private boolean searchCuts(Sides sides, Outcome outcome, Predicate<Cuts> search) {
     for (Reach.Roots roots : List.of(Reach.Roots.ROOT, Reach.Roots.ROOT_AND_KEPT)) {
       try (Memory memory = new Memory(gateway.heap())) {
-        Cuts cuts = new Cuts(sides, outcome.written(), roots, memory);
+        Cuts cuts = new Cuts(sides, outcome.written(), roots, sourcesAlone, memory);
         if (search.test(cuts)) {
           return true;
         } else if (!cuts.anyCut()) {
@@ -239,8 +249,7 @@ final class Merge {
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
     Sides sides = new Sides(bases, inSource.side(), inTarget.side(), inSource, request.getPrefer());
     Edits edits = new Edits(outcome);
-    UnaryOperator<Difference.Slice> picks =
-        isLimited() ? Picks.of(request.getOnly(), sides)::among : all -> all;
+    Picks picks = Picks.of(request.getOnly(), sides);
     View forkPoint = views.getFirst();
     if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
       Doubts doubts =
@@ -249,10 +258,11 @@ final class Merge {
           targetRead.get(),
           source,
           Spans.all(),
-          differences -> doubts.list(picks.apply(differences), conflicts));
+          differences -> doubts.list(picks.among(differences), conflicts));
       hashesDone = 0;
     }
-    ThreeWay threeWay = new ThreeWay(sides, conflicts, edits, bringsOldImports(source, views));
+    ThreeWay threeWay =
+        new ThreeWay(sides, picks, conflicts, edits, bringsOldImports(source, views));
     for (int i = 0; i < views.size(); i++) {
       int base = i;
       Parallel.forEach(
@@ -266,7 +276,7 @@ final class Merge {
                   span,
                   changes -> {
                     sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-                    threeWay.decide(picks.apply(inSource.byUsers(bases.sinceAll(base, changes))));
+                    threeWay.decide(picks.among(inSource.byUsers(bases.sinceAll(base, changes))));
                   }));
     }
     if (edits.cuts() > 0 && !isStopped()) {

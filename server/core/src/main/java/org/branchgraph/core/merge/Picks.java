@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -7,16 +9,18 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Selection;
+import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 
-/** The source's changes that a limited merge takes. */
-record Picks(Selector selector, Side target) {
+/** The source's changes that a merge takes. */
+record Picks(boolean isLimited, Selector selector, Side target) {
   static Picks of(Selection selection, Sides sides) {
     return new Picks(
+        !Selector.takesAll(selection),
         new Selector(
             selection,
             Stream.concat(Stream.of(sides.source()), sides.base().all().stream())
@@ -27,6 +31,9 @@ record Picks(Selector selector, Side target) {
 
   /** A link stays behind with an end that the target lacks and is not given. */
   Difference.Slice among(Difference.Slice changes) {
+    if (!isLimited) {
+      return changes;
+    }
     Difference.Slice picked = selector.pick(changes);
     List<String> ends =
         picked.links().stream()
@@ -42,5 +49,21 @@ record Picks(Selector selector, Side target) {
             .filter(link -> Collections.disjoint(Keys.ends(link.key()), behind))
             .toList(),
         picked.resume());
+  }
+
+  /** Those of the entities whose changes are left out, as far as a merge of links is concerned. */
+  Set<String> entitiesLeftOut(List<String> ids) {
+    return isLimited ? Sets.difference(Set.copyOf(ids), selector.withType(ids)) : Set.of();
+  }
+
+  /** Those of the source's new links, by outgoing key, that are left out. */
+  Set<ByteString> linksLeftOut(Set<ByteString> added) {
+    List<Change> all =
+        added.stream().map(link -> new Change(link, null, ByteString.EMPTY)).toList();
+    Set<ByteString> leftOut = new HashSet<>(added);
+    among(new Difference.Slice(List.of(), all, ByteString.EMPTY))
+        .links()
+        .forEach(link -> leftOut.remove(link.key()));
+    return leftOut;
   }
 }

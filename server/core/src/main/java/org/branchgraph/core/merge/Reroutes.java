@@ -51,12 +51,14 @@ final class Reroutes {
   private record Naming(List<Set<String>> bySnapshot, boolean inConflict) {}
 
   private final Sides sides;
+  private final Picks picks;
   private final Conflicts conflicts;
   private final Edits edits;
   private final Set<String> judged = new HashSet<>();
   private final Set<ByteString> disputed = new HashSet<>();
 
-  Reroutes(Sides sides, Conflicts conflicts, Edits edits) {
+  Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits) {
+    this.picks = picks;
     this.sides = sides;
     this.conflicts = conflicts;
     this.edits = edits;
@@ -79,12 +81,16 @@ final class Reroutes {
       boolean bothRemoved = link.after() == null && inTarget.get(i) == null;
       boolean moved = (link.before() == null) != (link.after() == null);
       boolean imported = isImported(link.key());
-      if (moved && (bothRemoved || (prefers && (imported || link.before() == null)))) {
+      // A limited merge may take a link without the removal of the one that it replaces.
+      boolean added = link.before() == null && (prefers || picks.isLimited());
+      if (moved && (bothRemoved || added || (prefers && imported))) {
         ends.addAll(Keys.ends(link.key()).subList(0, prefers && imported ? 2 : 1));
       }
     }
     ends.remove(Keys.ROOT);
     ends.removeAll(judged);
+    // The verdict rests on all their props and links, and any change to those bears on the header.
+    ends.forEach(id -> edits.keep(Keys.header(id)));
     sides.target().missing(ends).forEach(ends::remove);
     Lists.partition(List.copyOf(ends), ENTITIES_AT_ONCE).forEach(this::judge);
   }
@@ -92,16 +98,20 @@ final class Reroutes {
   private void judge(List<String> ids) {
     var states =
         List.of(sides.base().states(ids), sides.source().states(ids), sides.target().states(ids));
+    Set<String> leftOut = picks.entitiesLeftOut(ids);
     List<List<Naming>> named = new ArrayList<>();
     List<Span> spans = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
-      named.add(namings(states.get(0).next(), states.get(1).next(), states.get(2).next()));
+      List<Naming> props =
+          namings(states.get(0).next(), states.get(1).next(), states.get(2).next());
+      named.add(leftOut.contains(ids.get(i)) ? List.of() : props);
       spans.add(Spans.entity(ids.get(i), Part.OUT, named.get(i).isEmpty() ? Part.OUT : Part.IN));
     }
     var links =
         Stream.of(sides.base().all().getFirst(), sides.source(), sides.target())
             .map(side -> links(side, spans))
             .toList();
+    hideLinksLeftOut(links.get(0), links.get(1));
     for (int i = 0; i < ids.size(); i++) {
       String id = ids.get(i);
       var own = links.stream().map(side -> side.getOrDefault(id, Map.of())).toList();
@@ -111,6 +121,23 @@ final class Reroutes {
         judge(id, following(id, named.get(i), own), own.get(0), own.get(1), own.get(2));
       }
     }
+  }
+
+  /** What the merge does not bring is in no dispute. A hub stays one. */
+  private void hideLinksLeftOut(
+      Map<String, Map<ByteString, ByteString>> base,
+      Map<String, Map<ByteString, ByteString>> source) {
+    Set<ByteString> added = new LinkedHashSet<>();
+    source.forEach(
+        (id, links) -> {
+          if (links.size() < LINKS_MAX) {
+            added.addAll(Sets.difference(links.keySet(), base.getOrDefault(id, Map.of()).keySet()));
+          }
+        });
+    Set<ByteString> leftOut = picks.linksLeftOut(added);
+    source.values().stream()
+        .filter(links -> links.size() < LINKS_MAX)
+        .forEach(links -> links.keySet().removeIf(leftOut::contains));
   }
 
   /**

@@ -49,14 +49,14 @@ final class ThreeWay {
   /** The source has imports of release 0.1.0 that are not marked, so all that it brings is kept. */
   private final boolean keepsAll;
 
-  ThreeWay(Sides sides, Conflicts conflicts, Edits edits, boolean keepsAll) {
+  ThreeWay(Sides sides, Picks picks, Conflicts conflicts, Edits edits, boolean keepsAll) {
     this.keepsAll = keepsAll;
     this.sides = sides;
     this.conflicts = conflicts;
     this.edits = edits;
     fields = new Fields(sides.sourceWins(), conflicts, edits);
     fates = new Fates(sides);
-    reroutes = new Reroutes(sides, conflicts, edits);
+    reroutes = new Reroutes(sides, picks, conflicts, edits);
   }
 
   void decide(Difference.Slice changes) {

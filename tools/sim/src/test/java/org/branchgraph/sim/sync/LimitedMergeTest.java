@@ -7,6 +7,7 @@ import java.util.Map;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Selection;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,41 @@ class LimitedMergeTest {
           assertThat(merges.merge("wet", "main").getConflictsList()).isEmpty();
           assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
         });
+  }
+
+  @Test
+  void aRouteThatIsNotSelectedIsInNoDispute() {
+    Site.play(
+        6,
+        site -> {
+          Merges merges = new Merges(site);
+          merges.draw("main", "root>a", "root>b", "root>c", "root>d");
+          site.branch("main").write(tx -> lead(tx, "b"));
+          site.branch("main")
+              .fork("wet")
+              .write(
+                  tx -> {
+                    lead(tx, "c");
+                    tx.create("dam", "Dam", Map.of());
+                    tx.link("a", "feeds", "dam");
+                  });
+          site.branch("main").write(tx -> lead(tx, "d"));
+          Side prefer =
+              List.of(Side.NEITHER, Side.SOURCE, Side.TARGET).get((int) (site.world.seed() % 3));
+
+          MergeResult result = merge(merges, Selection.newBuilder().addTypes("Dam"), prefer);
+
+          assertThat(result.getConflictsList()).isEmpty();
+          assertThat(site.graph("main").arcsAt("a", false, null))
+              .map(Graph.Arc::target)
+              .containsExactlyInAnyOrder("d", "dam");
+        });
+  }
+
+  private static void lead(SimTransaction tx, String end) {
+    tx.unlink("a", "flows", "b", "0");
+    tx.link("a", "flows", end, "0", Map.of());
+    tx.set("a", Map.of("to", end));
   }
 
   @Test

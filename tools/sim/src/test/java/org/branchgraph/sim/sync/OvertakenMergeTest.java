@@ -1,0 +1,105 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/** The target adds something during a merge, which would have stopped had it come before. */
+class OvertakenMergeTest {
+  @Test
+  void aLinkThatLeadsAReachElsewhere() {
+    race(
+        1,
+        merges -> {
+          merges.draw("main", "root>a", "root>b", "root>c", "root>d");
+          merges.site().branch("main").write(tx -> tx.link("a", "flows", "b", "0", Map.of()));
+          merges.site().branch("main").fork("wet").write(tx -> lead(tx, "c"));
+          merges.site().branch("main").write(tx -> tx.unlink("a", "flows", "b", "0"));
+        },
+        tx -> lead(tx, "d"));
+  }
+
+  @Test
+  void aLinkBelowOneThatTheSourceRemoved() {
+    race(
+        1,
+        merges -> cutApart(merges, "root>left", "root", "left"),
+        tx -> tx.link("left", "to", "lake"));
+  }
+
+  @Test
+  void aLinkAboveOneThatTheSourceRemoved() {
+    race(
+        1,
+        merges -> cutApart(merges, "left>lake", "left", "lake"),
+        tx -> tx.link("root", "to", "left"));
+  }
+
+  @Test
+  void aPropThatLeavesNoRoomForTheSources() {
+    race(
+        20_000,
+        merges -> {
+          merges.draw("main", "root>a");
+          var wet = merges.site().branch("main").fork("wet");
+          wet.write(tx -> tx.set("a", props("wet")));
+        },
+        tx -> tx.set("a", props("dry")));
+  }
+
+  private static Map<String, Object> props(String prefix) {
+    return IntStream.range(0, 26_000).boxed().collect(Collectors.toMap(i -> prefix + i, _ -> 1));
+  }
+
+  private static void lead(SimTransaction tx, String end) {
+    tx.unlink("a", "flows", "b", "0");
+    tx.link("a", "flows", end, "0", Map.of());
+  }
+
+  /** The source alone still reaches the lake, by a link that the target has removed. */
+  private static void cutApart(Merges merges, String path, String source, String target) {
+    merges.draw("main", "root>right>lake", path);
+    merges.site().branch("main").fork("wet");
+    merges.cut("wet", source, target);
+    merges.cut("main", "right", "lake");
+  }
+
+  private static void race(
+      int pieceRecords, Consumer<Merges> prepare, Consumer<SimTransaction> addition) {
+    Site.play(
+        16,
+        site -> {
+          Merges merges = new Merges(site);
+          prepare.accept(merges);
+          var request = merges.request("wet", "main").setPieceRecords(pieceRecords);
+          var merging =
+              site.world.lane().spawn(() -> stampOf(() -> merges.run(request).getStamp()));
+          site.world.sleep(site.world.random().nextInt(200));
+
+          long addedAt = stampOf(() -> site.branch("main").write(addition));
+
+          long mergedAt = merging.await();
+          if (addedAt != 0) {
+            assertThat(mergedAt).isLessThan(addedAt);
+          } else {
+            assertThat(mergedAt).isPositive();
+          }
+        });
+  }
+
+  /** 0 if it is refused for the limit on props. */
+  private static long stampOf(LongSupplier change) {
+    try {
+      return change.getAsLong();
+    } catch (RuntimeException refused) {
+      assertThat(refused).hasMessageContaining("would be too many");
+      return 0;
+    }
+  }
+}
