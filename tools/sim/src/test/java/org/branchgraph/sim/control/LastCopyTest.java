@@ -123,6 +123,20 @@ class LastCopyTest {
   }
 
   @Test
+  void twoNodesThatStartTogetherDoNotWaitForOneThatHasLostItsDisk() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(3));
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.node(0).wipe();
+          cluster.nodes().forEach(SimNode::start);
+
+          world.await("a leader", 5000, () -> cluster.replication().leaderOf(1) != null);
+        });
+  }
+
+  @Test
   void twoNodesThatStartTogetherGoOnWithoutOneThatStaysFrozen() {
     Seeds.run(
         4,
