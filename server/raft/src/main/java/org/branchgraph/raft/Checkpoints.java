@@ -13,6 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.raft.wal.Wal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the shared log short. A round picks a place in every group's log, flushes the store once
@@ -21,6 +23,8 @@ import org.branchgraph.raft.wal.Wal;
  * rounds.
  */
 public final class Checkpoints {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+
   /**
    * A round is due after so many segments, so many records, or so long.
    *
@@ -58,6 +62,9 @@ public final class Checkpoints {
   /** A round frees only what lies before the previous one, and a group may miss one. */
   private static final int GRACE_ROUNDS = 3;
 
+  /** One segment is scrubbed in this time. */
+  private static final long SCRUB_NANOS = 10_000_000_000L;
+
   private final Host host;
   private final Wal wal;
   private final Policy policy;
@@ -72,6 +79,12 @@ public final class Checkpoints {
   private final Set<Integer> uploading = ConcurrentHashMap.newKeySet();
   private long recordsAtRound;
   private long nanosAtRound;
+  private long nanosAtScrub;
+  private int scrubbed;
+
+  /** The segments before this one go as soon as they can, since one of them is damaged. */
+  private int firstSound;
+
   private boolean sparse;
 
   Checkpoints(
@@ -91,6 +104,7 @@ public final class Checkpoints {
     sparse = wal.wasSparse();
     heads.add(wal.tailSegment());
     nanosAtRound = lane.nanos();
+    nanosAtScrub = nanosAtRound;
   }
 
   /** Waits. */
@@ -104,6 +118,25 @@ public final class Checkpoints {
     if (wal.headSegment() - heads.getFirst() >= policy.segments()
         || wal.appendedRecords() - recordsAtRound >= policy.records()
         || lane.nanos() - nanosAtRound >= policy.period().toNanos()) {
+      run();
+    }
+    if (lane.nanos() - nanosAtScrub >= SCRUB_NANOS) {
+      nanosAtScrub = lane.nanos();
+      scrubNext();
+    }
+  }
+
+  /** Damage costs nothing while the node runs, but its next start would have to give up the log. */
+  private void scrubNext() {
+    int first = Math.max(wal.tailSegment(), firstSound);
+    int segment = scrubbed < first || scrubbed >= wal.headSegment() ? first : scrubbed + 1;
+    scrubbed = segment;
+    if (!host.workers().submit(lane, () -> wal.scrub(segment)).await()) {
+      LOG.warn("Segment {} of the log is damaged; flushing the store to do without it", segment);
+      firstSound = segment + 1;
+      host.workers().start(lane, () -> wal.sync(own.restate())).await();
+      // A round frees only what lies before the previous one.
+      run();
       run();
     }
   }
@@ -142,7 +175,9 @@ public final class Checkpoints {
   }
 
   private boolean isSpared(GroupMember member) {
-    if (member.isUploading()) {
+    if (member.oldestSegment() < firstSound) {
+      return false;
+    } else if (member.isUploading()) {
       uploading.add(member.group());
       return member.oldestSegment() >= headBeforeFull(policy.roundsForUpload());
     }

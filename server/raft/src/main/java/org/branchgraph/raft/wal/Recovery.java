@@ -27,8 +27,9 @@ final class Recovery {
     return lastSequence;
   }
 
-  void replay(int number, Segment segment) throws IOException {
-    ByteBuffer bytes = segment.file().read(0, Integer.MAX_VALUE);
+  /** Reads no further than the limit, and returns where the last good batch ends. */
+  int replay(int number, Segment segment, int limit) throws IOException {
+    ByteBuffer bytes = segment.file().read(0, limit);
     int offset = Segment.HEADER_BYTES;
     while (Header.isAt(bytes, offset, segment.salt())) {
       Header header = Header.at(bytes, offset);
@@ -53,6 +54,7 @@ final class Recovery {
         throw new DamagedLogException(segment.path() + " is corrupt at byte " + offset);
       }
     }
+    return offset;
   }
 
   /**

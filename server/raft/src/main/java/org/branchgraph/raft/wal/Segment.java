@@ -76,6 +76,10 @@ record Segment(Folder folder, String name, Folder.File file, int salt, boolean p
     return header.getInt();
   }
 
+  boolean hasItsHeader() throws IOException {
+    return file.read(0, HEADER_BYTES).equals(header(salt));
+  }
+
   String path() {
     return folder.pathOf(name);
   }

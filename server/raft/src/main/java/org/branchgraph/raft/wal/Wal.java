@@ -9,6 +9,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
@@ -47,6 +49,9 @@ public final class Wal implements Closeable {
 
   private final SegmentWriter writer;
 
+  /** Where the synced batches of each segment end. */
+  private final NavigableMap<Integer, Integer> ends = new ConcurrentSkipListMap<>();
+
   private WriteBatch open = new WriteBatch();
 
   /** Null while it is being written. */
@@ -56,6 +61,7 @@ public final class Wal implements Closeable {
   private long openPosition;
   private long lastSequence;
   private boolean sparse;
+  private volatile int damagedSegment;
   private @Nullable IOException failure;
   private volatile long durableBelow;
   private volatile long appendedRecords;
@@ -81,7 +87,7 @@ public final class Wal implements Closeable {
     int last = 0;
     for (Map.Entry<Integer, Segment> segment : segments.inUse().entrySet()) {
       last = segment.getKey();
-      recovery.replay(last, segment.getValue());
+      ends.put(last, recovery.replay(last, segment.getValue(), Integer.MAX_VALUE));
     }
     recovery.rewriteLastBatch();
     lastSequence = recovery.lastSequence();
@@ -165,7 +171,31 @@ public final class Wal implements Closeable {
 
   /** Gives up the segments before this one. Slow; one caller at a time. */
   public void releaseBefore(int segment) throws IOException {
+    ends.headMap(segment).clear();
     segments.releaseBefore(segment);
+  }
+
+  /**
+   * Reads a segment against its checksums. If it is damaged, the next batch is the last that goes
+   * into it. Slow; not while segments are being released.
+   */
+  public boolean scrub(int number) throws IOException {
+    Integer end = ends.get(number);
+    if (end == null || isWhole(number, end)) {
+      return true;
+    }
+    damagedSegment = number;
+    return false;
+  }
+
+  private boolean isWhole(int number, int end) throws IOException {
+    Segment segment = Invariants.present(segments.inUse().get(number), "a segment");
+    try {
+      return segment.hasItsHeader()
+          && new Recovery((position, payload) -> {}).replay(number, segment, end) == end;
+    } catch (DamagedLogException corrupt) {
+      return false;
+    }
   }
 
   public boolean lacksSpares() {
@@ -224,7 +254,8 @@ public final class Wal implements Closeable {
     idle = null;
     awaitingClosed = awaitingOpen;
     awaitingOpen = new ArrayList<>();
-    openPosition = (int) end < fullBytes ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
+    boolean goesOn = (int) end < fullBytes && segmentOf(end) != damagedSegment;
+    openPosition = goesOn ? end : position(segmentOf(end) + 1, Segment.HEADER_BYTES);
     IOException failed = null;
     lock.unlock();
     try {
@@ -237,6 +268,7 @@ public final class Wal implements Closeable {
     // After a failed sync the kernel may have dropped the pages, so nothing is ever tried again.
     failure = failed;
     if (failed == null) {
+      ends.put(segmentOf(end), (int) end);
       durableBelow = openPosition;
     }
     batch.clear();

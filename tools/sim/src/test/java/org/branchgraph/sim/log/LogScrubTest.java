@@ -1,0 +1,60 @@
+package org.branchgraph.sim.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.branchgraph.raft.wal.Folder;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.world.Host;
+import org.junit.jupiter.api.Test;
+
+class LogScrubTest {
+  @Test
+  void aMajorityWhoseLogsHaveRottedWhileTheyRanSurvivesAPowerCut() {
+    Seeds.run(
+        12,
+        world -> {
+          Group group = new Group(world);
+          List<Host> founders = group.hosts.subList(0, 3);
+          group.replication.setCheckpointMillisMax(Long.MAX_VALUE / 1_000_000);
+          founders.forEach(Host::crash);
+          group.heal(founders);
+          group.demandProgress(5000);
+          group.quiet = true;
+          world.sleep(2000);
+
+          // In the header, or in the first batch.
+          List<String> rotten =
+              founders.stream().map(host -> rot(host, world.random().nextInt(60))).toList();
+          world.sleep(60_000);
+
+          for (int i = 0; i < founders.size(); i++) {
+            assertThat(founders.get(i).folder().durableNames()).doesNotContain(rotten.get(i));
+          }
+          founders.forEach(Host::crash);
+          group.quiet = false;
+          group.heal(founders);
+          group.demandProgress(20_000);
+        });
+  }
+
+  /** Flips a bit of the newest segment, and returns its name. */
+  private static String rot(Host host, int offset) {
+    String name =
+        host.folder().mount().stream()
+            .filter(each -> each.endsWith(".wal"))
+            .max(String::compareTo)
+            .orElseThrow();
+    Folder.File file = host.folder().open(name);
+    try {
+      file.write(offset, ByteBuffer.wrap(new byte[] {(byte) (file.read(offset, 1).get() ^ 1)}));
+      file.sync();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return name;
+  }
+}
