@@ -2,9 +2,16 @@ package org.branchgraph.raft;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -37,6 +44,9 @@ final class Spool {
   private long syncedBytes;
   private long loadedBytes;
 
+  /** The room that the chunks which are not loaded yet will take in the store. */
+  private long neededBytes;
+
   Spool(Host host, Ledger ledger) {
     folder = host.folder();
     store = host.store();
@@ -48,10 +58,12 @@ final class Spool {
 
   /** Returns whether there is still room to load it, and all else that this node has spooled. */
   boolean append(Chunk chunk) {
-    byte[] bytes = chunk.toByteArray();
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putInt(bytes.length).putInt(Disk.checksum(bytes, 0, bytes.length));
     try (Folder.File file = folder.open(name)) {
+      Chunk spooled = packed(chunk);
+      neededBytes += storeBytes(spooled);
+      byte[] bytes = spooled.toByteArray();
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      header.putInt(bytes.length).putInt(Disk.checksum(bytes, 0, bytes.length));
       file.write(writtenBytes, header.flip());
       file.write(writtenBytes + HEADER_BYTES, ByteBuffer.wrap(bytes));
       writtenBytes += HEADER_BYTES + bytes.length;
@@ -62,10 +74,41 @@ final class Spool {
         file.sync();
         syncedBytes = writtenBytes;
       }
-      return hasRoomFor(transfers.noteUnloaded(ledger.group(), writtenBytes));
+      return hasRoomFor(transfers.noteUnloaded(ledger.group(), neededBytes));
     } catch (IOException e) {
       throw UNAVAILABLE.because("it cannot be spooled: " + e.getMessage());
     }
+  }
+
+  /** Compresses it only if the store will, since most chunks are not worth the time. */
+  private Chunk packed(Chunk chunk) throws IOException {
+    long storeBytes = store.bytesToHold(rowsOf(chunk));
+    if (2 * storeBytes > chunk.getSerializedSize()) {
+      return chunk.toBuilder().setStoreBytes(storeBytes).build();
+    }
+    ByteString.Output packed = ByteString.newOutput();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream out = new DeflaterOutputStream(packed, deflater)) {
+      chunk.writeTo(out);
+    }
+    return Chunk.newBuilder()
+        .setStoreBytes(storeBytes)
+        .setLast(chunk.getLast())
+        .setPacked(packed.toByteString())
+        .build();
+  }
+
+  private static Chunk unpacked(Chunk spooled) throws IOException {
+    if (spooled.getPacked().isEmpty()) {
+      return spooled;
+    }
+    try (InputStream in = new InflaterInputStream(spooled.getPacked().newInput())) {
+      return Chunk.parseFrom(in);
+    }
+  }
+
+  private static long storeBytes(Chunk spooled) {
+    return spooled.hasStoreBytes() ? spooled.getStoreBytes() : spooled.getSerializedSize();
   }
 
   /** With a margin, since a disk that is full stops the log. */
@@ -78,9 +121,13 @@ final class Spool {
     if (loadedBytes == 0) {
       store.write(clearing());
     }
-    Chunk chunk = read();
-    store.write(rowsOf(chunk));
-    transfers.noteUnloaded(ledger.group(), Math.max(0, writtenBytes - loadedBytes));
+    Chunk spooled = read();
+    Chunk chunk = unpacked(spooled);
+    Batch rows = new Batch();
+    rowsOf(chunk).forEach(row -> rows.put(row.column(), row.key(), row.value()));
+    store.write(rows);
+    neededBytes -= storeBytes(spooled);
+    transfers.noteUnloaded(ledger.group(), neededBytes);
     if (!chunk.getLast()) {
       return chunk.getSerializedSize();
     }
@@ -101,7 +148,7 @@ final class Spool {
 
   /** At start: finishes a load that was under way, if there is room. */
   void recover() throws IOException {
-    if (ledger.state().getReplacingCount() > 0 && !hasRoomFor(spooledBytes())) {
+    if (ledger.state().getReplacingCount() > 0 && !hasRoomFor(measure())) {
       abandon();
     }
     while (ledger.state().getReplacingCount() > 0) {
@@ -121,14 +168,15 @@ final class Spool {
     ranges.forEach(store::reclaim);
   }
 
-  private long spooledBytes() throws IOException {
-    try (Folder.File file = folder.open(name)) {
-      long end = 0;
-      for (int length; (length = lengthIn(file.read(end, HEADER_BYTES))) > 0; ) {
-        end += HEADER_BYTES + length;
-      }
-      return end;
-    }
+  /** Reads a spool that an earlier process wrote, and returns the room that its load needs. */
+  private long measure() throws IOException {
+    Chunk spooled;
+    do {
+      spooled = read();
+      neededBytes += storeBytes(spooled);
+    } while (!spooled.getLast());
+    loadedBytes = 0;
+    return neededBytes;
   }
 
   private static int lengthIn(ByteBuffer header) {
@@ -139,6 +187,7 @@ final class Spool {
     writtenBytes = 0;
     syncedBytes = 0;
     loadedBytes = 0;
+    neededBytes = 0;
     folder.delete(name);
   }
 
@@ -158,11 +207,12 @@ final class Spool {
         folder.pathOf(name) + " is missing, or corrupt at byte " + loadedBytes);
   }
 
-  private static Batch rowsOf(Chunk chunk) {
-    Batch rows = new Batch();
+  private static List<Batch.Put> rowsOf(Chunk chunk) {
+    List<Batch.Put> rows = new ArrayList<>();
     for (int i = 0; i < chunk.getKeysCount(); i++) {
       Column column = Column.valueOf(chunk.getColumn());
-      rows.put(column, chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray());
+      rows.add(
+          new Batch.Put(column, chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray()));
     }
     return rows;
   }

@@ -327,6 +327,11 @@ public final class RocksStore implements Store, AutoCloseable {
             : approximateBytesInRocksDb(range));
   }
 
+  @Override
+  public long bytesToHold(List<Batch.Put> rows) {
+    return Footprints.of(rows);
+  }
+
   private long approximateBytesInRocksDb(KeyRange range) {
     ColumnFamilyHandle family = family(range.column());
     try (Slice from = new Slice(range.from());

@@ -39,7 +39,7 @@ final class TableWriter implements Closeable {
 
   private static final int ENTRY_OVERHEAD_MAX = 15 + Table.CRC_BYTES;
 
-  private final FileChannel file;
+  private final @Nullable FileChannel file;
   private final Packer packer = new Packer();
   private final LongList positions = new LongArrayList();
 
@@ -56,7 +56,16 @@ final class TableWriter implements Closeable {
   private long lastPrefix;
 
   TableWriter(Path path) throws IOException {
-    file = FileChannel.open(path, CREATE_NEW, WRITE);
+    this(FileChannel.open(path, CREATE_NEW, WRITE));
+  }
+
+  private TableWriter(@Nullable FileChannel file) {
+    this.file = file;
+  }
+
+  /** One that only counts its bytes. */
+  static TableWriter toNowhere() {
+    return new TableWriter((FileChannel) null);
   }
 
   long bytes() {
@@ -130,6 +139,7 @@ final class TableWriter implements Closeable {
   void finish() throws IOException {
     endBlock();
     write(pending, at);
+    at = 0;
     write(new byte[FILTER_LINE_BYTES], Math.floorMod(-written, FILTER_LINE_BYTES));
 
     int lines = Math.ceilDiv(positions.size(), POSITIONS_PER_FILTER_LINE);
@@ -145,7 +155,9 @@ final class TableWriter implements Closeable {
     writeLines(filter, FILTER_LINE_BYTES);
     writeLines(spaced(index), INDEX_LINE_BYTES);
     writeLines(spaced(LongList.of(Table.MAGIC, index.size() / 3, lines)), FOOTER_BYTES);
-    file.force(true);
+    if (file != null) {
+      file.force(true);
+    }
   }
 
   /** Lines of three words each, with room for the checksums. */
@@ -169,10 +181,13 @@ final class TableWriter implements Closeable {
 
   /** In pieces, since the JVM keeps a native buffer as large as the thread's largest write. */
   private void write(byte[] bytes, int length) throws IOException {
+    written += length;
+    if (file == null) {
+      return;
+    }
     for (int done = 0; done < length; ) {
       done += file.write(ByteBuffer.wrap(bytes, done, Math.min(WRITE_BYTES, length - done)));
     }
-    written += length;
     if (written - synced >= SYNC_BYTES) {
       file.force(false);
       synced = written;
@@ -182,6 +197,8 @@ final class TableWriter implements Closeable {
   @Override
   public void close() throws IOException {
     packer.close();
-    file.close();
+    if (file != null) {
+      file.close();
+    }
   }
 }

@@ -25,6 +25,9 @@ import org.rocksdb.WriteBufferManager;
 
 /** The store's sizes, RocksDB's options, and the native objects behind them. */
 final class Tuning implements AutoCloseable {
+  static final int BLOB_BYTES_MIN = 512;
+  static final CompressionType COMPRESSION = CompressionType.LZ4_COMPRESSION;
+
   /**
    * In the order of their families. RocksDB demands a default family, which serves as META. That of
    * GRAPH has only the {@link Layout}.
@@ -129,9 +132,9 @@ final class Tuning implements AutoCloseable {
               "content",
               common(table())
                   .setEnableBlobFiles(true)
-                  .setMinBlobSize(512)
+                  .setMinBlobSize(BLOB_BYTES_MIN)
                   .setBlobFileSize(fitted(64 * MIB, 128))
-                  .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                  .setBlobCompressionType(COMPRESSION)
                   .setEnableBlobGarbageCollection(true)
                   // Ordinary compactions would copy old content again and again, dead or not.
                   .setBlobGarbageCollectionAgeCutoff(0));
@@ -150,7 +153,7 @@ final class Tuning implements AutoCloseable {
         .setMaxBytesForLevelBase(fitted(Math.max(64 * MIB, 4 * bufferBytes), 32))
         .setTargetFileSizeBase(fitted(64 * MIB, 256))
         .setMaxCompactionBytes(fitted(Room.COMPACTION_BYTES_MAX, 16))
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setCompressionType(COMPRESSION)
         // Every flush spans all keys, so each compaction rewrites the whole next level.
         .setLevel0FileNumCompactionTrigger(8)
         // A stalled write blocks a whole lane, which is worse than slower reads.

@@ -1,5 +1,6 @@
 package org.branchgraph.core.store;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,13 @@ public interface Store {
   void flush();
 
   long approximateBytes(KeyRange range);
+
+  /**
+   * About how much of the disk these rows would take. They are of one column, and in order. Slow.
+   */
+  default long bytesToHold(List<Batch.Put> rows) {
+    return rows.stream().mapToLong(row -> row.key().length + row.value().length).sum();
+  }
 
   default Room room() {
     return Room.ENDLESS;

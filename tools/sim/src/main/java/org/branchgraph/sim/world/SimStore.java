@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.zip.Deflater;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.ByteCache;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A store in memory. A crash takes it back to the last flush, or to some batch since. */
 public final class SimStore implements Store {
+  private static final int PACKED_VALUE_BYTES_MIN = 1024;
+
   private final List<KeyRange> reclaimed = new ArrayList<>();
   private final RandomGenerator random;
 
@@ -155,6 +158,23 @@ public final class SimStore implements Store {
   /** With a size, the disk has a reserve, and so can be full. */
   public void setRoom(Room next) {
     room = next;
+  }
+
+  /** Like the real store, it would compress only large values. */
+  @Override
+  public long bytesToHold(List<Batch.Put> rows) {
+    return rows.stream().mapToLong(row -> row.key().length + packedLength(row.value())).sum();
+  }
+
+  private static int packedLength(byte[] value) {
+    if (value.length < PACKED_VALUE_BYTES_MIN) {
+      return value.length;
+    }
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+      deflater.setInput(value);
+      deflater.finish();
+      return deflater.deflate(new byte[value.length]);
+    }
   }
 
   @Override

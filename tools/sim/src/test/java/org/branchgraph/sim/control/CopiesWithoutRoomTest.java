@@ -21,7 +21,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CopiesWithoutRoomTest {
   private static final SimSpec SPEC =
@@ -49,7 +48,6 @@ class CopiesWithoutRoomTest {
   }
 
   @Test
-  @ExpectedToFail("a copy is spooled, and its room counted, without compression")
   void aShardOfCompressiblePropsRefillsADiskThatHoldsItManyTimesOver() {
     Seeds.run(
         1,
@@ -70,6 +68,12 @@ class CopiesWithoutRoomTest {
           assertThat(cluster.status().getProblemsList())
               .noneMatch(problem -> problem.contains("no room"));
           awaitSettled(cluster, status -> node(status, "n3").getReplicas() > 0);
+          assertThat(
+                  joiner
+                      .host()
+                      .store()
+                      .approximateBytes(KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE)))
+              .isGreaterThan(4_800_000);
         });
   }
 
