@@ -332,3 +332,10 @@ A model that wrote none of these changes read those to existing tests from cbe47
 | `EveryRowTest.aFirstRowIsNoFormatRow…` | Stricter | It adds a file with a comment above its header. |
 
 The other files only gain tests or helpers.
+
+## Merges after a restore
+
+| Test | Verdict | Change |
+| --- | --- | --- |
+| `RoundTripTest` | Stricter in two ways, looser in one | It now compares merges after increments of histories with garbage, and studies' merges in those: the heir must have every conflict of the original. Where mirrors take part, it allows the heir a `deleted or collected` conflict more, which [1% of fresh seeds had](bug-restored-merges-differ.md) before any change. |
+| `HoldsTest.transactionOfANodeThatWasGivenUpCannotCommit` | Restores a demand | It makes the last demand of the removed `RevivalTest.silentNodeIsPassedOver…`, of a node that is retired. |

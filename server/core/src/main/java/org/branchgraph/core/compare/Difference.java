@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -35,6 +36,7 @@ public final class Difference {
   private final Delta delta;
 
   private final @Nullable Uncollected uncollected;
+  private Consumer<Version> formerLinks = link -> {};
 
   public Difference(Gateway gateway, View from, View to) {
     this(gateway, from, to, null);
@@ -50,22 +52,21 @@ public final class Difference {
     delta = uncollected == null ? live : live.withRemains();
   }
 
+  /** Names who is told of each former link that only the second view has, maybe more than once. */
+  public Difference onFormerLinks(Consumer<Version> consumer) {
+    formerLinks = consumer;
+    return this;
+  }
+
   public Slice page(Span span, int limit, Deadline deadline) {
     return of(delta.page(span, limit, deadline), deadline);
   }
 
   private Slice of(ChangePage changes, Deadline deadline) {
     Map<String, List<Change>> bodies = new LinkedHashMap<>();
-    List<Change> links = new ArrayList<>();
+    List<Change> links = links(changes, deadline);
     for (Change change : changes.list()) {
-      if (change.part() == Part.OUT) {
-        Change link = uncollected == null ? change : uncollected.uncollect(change);
-        ByteString before = Nans.canonicalLink(link.before());
-        ByteString after = Nans.canonicalLink(link.after());
-        if (!Objects.equals(before, after)) {
-          links.add(new Change(change.key(), before, after));
-        }
-      } else if (change.part().isBody()) {
+      if (change.part().isBody()) {
         bodies.computeIfAbsent(Keys.entity(change.key()), id -> new ArrayList<>()).add(change);
       }
     }
@@ -77,6 +78,24 @@ public final class Difference {
       resume = Entities.body(id).getTo();
     }
     return slice(bodies, links, resume, deadline);
+  }
+
+  private List<Change> links(ChangePage changes, Deadline deadline) {
+    List<Change> links = changes.list().stream().filter(each -> each.part() == Part.OUT).toList();
+    if (uncollected != null) {
+      Uncollected.Links seen = uncollected.uncollect(from, to, links, deadline);
+      seen.former().forEach(formerLinks);
+      links = seen.changes();
+    }
+    return links.stream()
+        .map(
+            link ->
+                new Change(
+                    link.key(),
+                    Nans.canonicalLink(link.before()),
+                    Nans.canonicalLink(link.after())))
+        .filter(Change::differs)
+        .toList();
   }
 
   public static LinkChange link(Change change) {
@@ -139,10 +158,11 @@ public final class Difference {
     return state == null ? 0 : state.getSummarized() ? SLICE_BYTES : state.getSerializedSize();
   }
 
-  /** An entity that is missing on one side has all its records among the changes. */
+  /** An entity that is missing on one side has all its live records among the changes. */
   private boolean isWhole(List<Change> body) {
     return !body.isEmpty()
-        && (uncollected == null || body.stream().noneMatch(Change::hasRemains))
+        && (uncollected == null
+            || body.stream().noneMatch(each -> each.hasRemains() || Rebirth.isMark(each.key())))
         && body.getFirst().part() == Part.HEADER
         && (body.getFirst().before() == null || body.getFirst().after() == null);
   }

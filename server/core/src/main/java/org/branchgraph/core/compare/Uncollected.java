@@ -1,15 +1,20 @@
 package org.branchgraph.core.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -17,6 +22,7 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -29,13 +35,31 @@ import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
-/** Reads views as they would be had the collector never run: {@link Remains} count as live. */
+/**
+ * Reads views as they would be had the collector never run: {@link Remains} count as live. Those of
+ * a link count only while its source is collected too. Under an id that was used again they are a
+ * <em>former link</em>, which the new entity neither has nor has removed.
+ */
 public final class Uncollected {
+  /**
+   * The changes to some links.
+   *
+   * @param former the remains of former links that only the second view has
+   */
+  record Links(List<Change> changes, List<Version> former) {}
+
   private final Gateway gateway;
+  private Function<List<Version>, Set<ByteString>> ignored = remains -> Set.of();
   private boolean metRemains;
+  private boolean metReturn;
 
   public Uncollected(Gateway gateway) {
     this.gateway = gateway;
+  }
+
+  /** The function is given remains of bodies, and names those that are to count as pruned. */
+  public void ignore(Function<List<Version>, Set<ByteString>> which) {
+    ignored = which;
   }
 
   /** Whether anything that was read so far had been collected. */
@@ -43,11 +67,29 @@ public final class Uncollected {
     return metRemains;
   }
 
+  /** Whether any of that is live again, or lies under a live entity. */
+  public boolean metReturn() {
+    return metReturn;
+  }
+
   /** One page of live records for each span. */
   public List<Page> read(
       View view, List<Span> spans, int limit, boolean content, Deadline deadline) {
     List<Page> stored = gateway.reader().readStored(view, spans, limit, content, deadline);
-    Map<String, List<Version>> origins = origins(view, stored, deadline);
+    List<Version> remains =
+        stored.stream()
+            .filter(Remains::anyIn)
+            .flatMap(page -> Pages.versions(page).stream())
+            .filter(Remains::areIn)
+            .toList();
+    List<Version> bodies = remains.stream().filter(Uncollected::isOfBody).toList();
+    List<ByteString> links =
+        remains.stream().filter(each -> !isOfBody(each)).map(Version::getKey).toList();
+    Origins origins =
+        new Origins(
+            origins(view, bodies, stored, deadline),
+            ignored.apply(bodies),
+            sourceHeaders(view, links, deadline));
     List<Page> pages = new ArrayList<>(stored.size());
     for (Page page : stored) {
       pages.add(
@@ -58,11 +100,27 @@ public final class Uncollected {
     return pages;
   }
 
-  Change uncollect(Change change) {
-    return new Change(
-        change.key(),
-        value(change.before(), change.remainsBefore()),
-        value(change.after(), change.remainsAfter()));
+  Links uncollect(View from, View to, List<Change> links, Deadline deadline) {
+    Map<String, Version> before =
+        sourceHeaders(from, keys(links, each -> !each.remainsBefore().isEmpty()), deadline);
+    Map<String, Version> after =
+        sourceHeaders(to, keys(links, each -> !each.remainsAfter().isEmpty()), deadline);
+    Links result = new Links(new ArrayList<>(links.size()), new ArrayList<>(0));
+    for (Change link : links) {
+      ByteString key = link.key();
+      metRemains |= link.hasRemains();
+      metReturn |= !link.remainsBefore().isEmpty() && link.after() != null;
+      if (link.remainsAfter().isEmpty() || !sourceHeader(after, key).hasValue()) {
+        result.changes.add(
+            new Change(
+                key,
+                value(key, link.before(), link.remainsBefore(), before),
+                value(key, link.after(), link.remainsAfter(), after)));
+      } else if (link.before() == null && link.remainsBefore().isEmpty()) {
+        result.former.add(Records.of(key, Remains.value(link.remainsAfter())));
+      }
+    }
+    return result;
   }
 
   /** The content that the remains name, from the nearest layer that has it; else nothing. */
@@ -80,61 +138,93 @@ public final class Uncollected {
     return ByteString.EMPTY;
   }
 
-  private @Nullable ByteString value(@Nullable ByteString live, ByteString remains) {
-    metRemains |= !remains.isEmpty();
-    return remains.isEmpty() ? live : Remains.value(remains);
+  private static List<ByteString> keys(List<Change> links, Predicate<Change> which) {
+    return links.stream().filter(which).map(Change::key).toList();
   }
 
-  /** Whether the record is part of its entity depends on how that came to exist. */
-  private static boolean dependsOnOrigin(Version record) {
-    Part part = Keys.part(record.getKey());
-    return Remains.areIn(record) && part.isBody() && part != Part.HEADER;
+  private static @Nullable ByteString value(
+      ByteString link,
+      @Nullable ByteString live,
+      ByteString remains,
+      Map<String, Version> headers) {
+    return remains.isEmpty() || !Remains.areIn(sourceHeader(headers, link))
+        ? live
+        : Remains.value(remains);
   }
 
-  /** The versions of the {@link Rebirth#keys} of each entity that may have such records. */
-  private Map<String, List<Version>> origins(View view, List<Page> pages, Deadline deadline) {
-    Set<String> ids = new LinkedHashSet<>();
-    for (Page page : pages) {
-      if (Remains.anyIn(page)) {
-        Pages.versions(page).stream()
-            .filter(Uncollected::dependsOnOrigin)
-            .forEach(record -> ids.add(Keys.entity(record.getKey())));
-      }
-      if (page.getCount() > 0
-          && Keys.isRecord(page.getResume())
-          && Keys.part(page.getResume()).isBody()) {
-        ids.add(Keys.entity(page.getResume()));
-      }
+  private static Version sourceHeader(Map<String, Version> headers, ByteString link) {
+    return headers.getOrDefault(Keys.link(link).getSource(), Version.getDefaultInstance());
+  }
+
+  private Map<String, Version> sourceHeaders(View view, List<ByteString> links, Deadline deadline) {
+    List<String> ids = links.stream().map(key -> Keys.link(key).getSource()).distinct().toList();
+    Iterator<Version> found = newest(view, Lists.transform(ids, Keys::header), deadline);
+    return Maps.toMap(ids, id -> found.next());
+  }
+
+  /** The versions of the {@link Rebirth#keys} of each entity that may have remains of its body. */
+  private Map<String, List<Version>> origins(
+      View view, List<Version> remains, List<Page> pages, Deadline deadline) {
+    Stream<ByteString> unfinished =
+        pages.stream()
+            .filter(page -> page.getCount() > 0)
+            .map(Page::getResume)
+            .filter(key -> Keys.isRecord(key) && Keys.part(key).isBody());
+    List<String> ids =
+        Stream.concat(remains.stream().map(Version::getKey), unfinished)
+            .map(Keys::entity)
+            .distinct()
+            .toList();
+    Iterator<Version> found =
+        newest(view, ids.stream().flatMap(id -> Rebirth.keys(id).stream()).toList(), deadline);
+    return Maps.toMap(ids, id -> ImmutableList.copyOf(Iterators.limit(found, Rebirth.KEYS)));
+  }
+
+  private Iterator<Version> newest(View view, List<ByteString> keys, Deadline deadline) {
+    List<Version> found = ImmutableList.copyOf(new Lookups(gateway).newest(view, keys, deadline));
+    Set<ByteString> gone = ignored.apply(found.stream().filter(Remains::areIn).toList());
+    return Iterators.transform(
+        found.iterator(),
+        each -> gone.contains(each.getKey()) ? Version.getDefaultInstance() : each);
+  }
+
+  private static boolean isOfBody(Version record) {
+    return Keys.part(record.getKey()).isBody();
+  }
+
+  /** How the entities of some remains came to be, which decides whether those count. */
+  private record Origins(
+      Map<String, List<Version>> bodies,
+      Set<ByteString> ignored,
+      Map<String, Version> sourceHeaders) {
+    boolean counts(Version remains) {
+      ByteString key = remains.getKey();
+      return isOfBody(remains)
+          ? !ignored.contains(key)
+              && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))
+              && !Rebirth.isFormerHeader(key)
+          : Remains.areIn(sourceHeader(sourceHeaders, key));
     }
-    List<ByteString> keys = ids.stream().flatMap(id -> Rebirth.keys(id).stream()).toList();
-    Iterator<Version> found = new Lookups(gateway).newest(view, keys, deadline);
-    Map<String, List<Version>> origins = new HashMap<>();
-    ids.forEach(id -> origins.put(id, ImmutableList.copyOf(Iterators.limit(found, Rebirth.KEYS))));
-    return origins;
+
+    Version uncollected(Version record) {
+      List<Version> origin = bodies.get(Keys.entity(record.getKey()));
+      return origin == null || Keys.part(record.getKey()) != Part.HEADER
+          ? Remains.uncollected(record)
+          : record.toBuilder().clearRemains().setValue(Rebirth.header(origin)).build();
+    }
   }
 
   private Page uncollect(
-      View view,
-      Page page,
-      Map<String, List<Version>> origins,
-      boolean content,
-      Deadline deadline) {
+      View view, Page page, Origins origins, boolean content, Deadline deadline) {
     metRemains |= Remains.anyIn(page);
     PageWriter live = new PageWriter();
     for (Version record : Pages.versions(page)) {
-      List<Version> origin = origins.get(Keys.entity(record.getKey()));
-      if (!record.hasValue() && !Remains.areIn(record)) {
-        continue;
-      } else if (origin != null && Keys.part(record.getKey()) == Part.HEADER) {
-        live.add(record.toBuilder().clearRemains().setValue(Rebirth.header(origin)).build());
-      } else if (record.hasValue()) {
-        live.add(record);
-      } else if (!dependsOnOrigin(record)
-          || (origin != null
-              && Rebirth.countsRemains(origin)
-              && !Rebirth.isFormerHeader(record.getKey()))) {
+      if (record.hasValue()) {
+        metReturn |= Rebirth.isMark(record.getKey());
+        live.add(origins.uncollected(record));
+      } else if (Remains.areIn(record) && origins.counts(record)) {
         boolean withContent = content && Keys.part(record.getKey()) == Part.CONTENT;
-        live.add(Remains.uncollected(withContent ? withContent(view, record, deadline) : record));
+        live.add(origins.uncollected(withContent ? withContent(view, record, deadline) : record));
       }
     }
     return live.build(page.getResume());

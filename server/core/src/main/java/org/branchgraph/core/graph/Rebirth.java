@@ -20,6 +20,8 @@ public final class Rebirth {
   private static final String MARK = "\0put on remains";
   private static final String FORMER_HEADER = "\0header before put";
 
+  private static final String REVIVAL = "\0revived by a merge";
+
   private Rebirth() {}
 
   /** The keys of the header, the mark and the former header, whose versions the others take. */
@@ -29,6 +31,15 @@ public final class Rebirth {
 
   public static ByteString mark(String id) {
     return Keys.prop(id, MARK);
+  }
+
+  /** Another removed prop, which says that a merge has brought the entity back, and no user. */
+  public static ByteString revival(String id) {
+    return Keys.prop(id, REVIVAL);
+  }
+
+  public static boolean isRevival(ByteString key) {
+    return key.equals(revival(Keys.entity(key)));
   }
 
   public static boolean isFormerHeader(ByteString key) {
@@ -72,6 +83,6 @@ public final class Rebirth {
   }
 
   public static boolean isMark(ByteString key) {
-    return key.equals(mark(Keys.entity(key)));
+    return Keys.part(key) == Part.PROP && key.equals(mark(Keys.entity(key)));
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +21,6 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.view.Layer;
@@ -139,7 +137,7 @@ final class Absences {
     changes.links().stream()
         .filter(each -> each.after() == null)
         .forEach(each -> removed.add(each.key()));
-    Set<ByteString> present = newest(side(), removed).keySet();
+    Set<ByteString> present = side().newest(removed).keySet();
     return new Difference.Slice(
         changes.entities().stream()
             .filter(each -> !present.contains(Keys.header(each.getId())))
@@ -159,7 +157,7 @@ final class Absences {
       return Set.of();
     }
     Set<ByteString> unexplained = new HashSet<>(keys);
-    unexplained.removeAll(newest(stored, keys).keySet());
+    unexplained.removeAll(stored.newest(keys).keySet());
     Set<String> withoutOwner =
         new HashSet<>(uncollected.missing(Lists.transform(keys, Keys::entity)));
     unexplained.removeIf(key -> withoutOwner.contains(Keys.entity(key)));
@@ -196,17 +194,17 @@ final class Absences {
             .map(Version::getKey)
             .filter(key -> Keys.part(key) == Part.OUT)
             .toList();
-    Map<ByteString, Version> tombstones = newest(stored, links);
-    Map<ByteString, Version> sweeps = newest(stored, Lists.transform(links, Absences::sweepOf));
+    Map<ByteString, Version> tombstones = stored.newest(links);
+    Map<ByteString, Version> sweeps = stored.newest(Lists.transform(links, Absences::sweepOf));
     tombstones.values().removeIf(each -> isSweep(sweeps.get(sweepOf(each.getKey())), each));
     return tombstones.keySet();
   }
 
   private Set<String> withCause(Cause cause, List<String> absent) {
     List<ByteString> headers =
-        List.copyOf(newest(base, Lists.transform(absent, Keys::header)).keySet());
-    Map<ByteString, Version> tombstones = newest(stored, headers);
-    Map<ByteString, Version> sweeps = newest(stored, Lists.transform(headers, Absences::sweepOf));
+        List.copyOf(base.newest(Lists.transform(absent, Keys::header)).keySet());
+    Map<ByteString, Version> tombstones = stored.newest(headers);
+    Map<ByteString, Version> sweeps = stored.newest(Lists.transform(headers, Absences::sweepOf));
     return headers.stream()
         .filter(key -> cause(tombstones.get(key), sweeps.get(sweepOf(key))) == cause)
         .map(Keys::entity)
@@ -228,13 +226,6 @@ final class Absences {
     return sweep != null
         && sweep.getValue().equals(Condemned.SWEPT)
         && (tombstone == null || tombstone.getStamp() == sweep.getStamp());
-  }
-
-  private static Map<ByteString, Version> newest(Side side, List<ByteString> keys) {
-    Map<ByteString, Version> found = new LinkedHashMap<>();
-    side.read(keys.stream().distinct().map(Spans::of).toList())
-        .forEach(versions -> versions.forEach(each -> found.put(each.getKey(), each)));
-    return found;
   }
 
   private static ByteString sweepOf(ByteString key) {

@@ -73,6 +73,17 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
     return held(view, Side.of(gateway, view, deadline), branches);
   }
 
+  /** The last stamp that all the views descend from, merges aside; 0 if there is none. */
+  long partedAt(List<View> views) {
+    List<Map<GlobalBranch, Long>> lines = views.stream().map(descents()::held).toList();
+    return lines.getFirst().keySet().stream()
+        .mapToLong(
+            branch ->
+                lines.stream().mapToLong(line -> line.getOrDefault(branch, 0L)).min().orElse(0))
+        .max()
+        .orElse(0);
+  }
+
   /** Whether the branch that has the snapshot's id now had no commit of its own by then. */
   boolean isOfEarlierBranch(GlobalSnapshot snapshot) {
     Branch branch = gateway.catalog().view().branch(descents().localId(snapshot));

@@ -20,9 +20,13 @@ final class Memory implements AutoCloseable {
 
   /** For an entity or a link that is remembered by this name. */
   void take(String name) {
-    long bytes = BYTES_PER_ENTRY + 2L * name.length();
+    take(2L * name.length());
+  }
+
+  /** For an entry that holds so many bytes. */
+  void take(long bytes) {
     try {
-      account.keep(bytes);
+      account.keep(BYTES_PER_ENTRY + bytes);
     } catch (Failure failure) {
       throw failure.isTransient()
           ? failure

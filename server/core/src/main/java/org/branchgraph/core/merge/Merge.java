@@ -31,8 +31,10 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.PropsSize;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
@@ -120,7 +122,7 @@ final class Merge {
   }
 
   float shareDone() {
-    return (float) hashesDone / Spans.HASHES / basesCount;
+    return Math.min(1, (float) hashesDone / Spans.HASHES / basesCount);
   }
 
   /**
@@ -241,6 +243,12 @@ final class Merge {
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
+    List<Side> storedBases = views.stream().map(view -> stored(() -> view)).toList();
+    long partedAt =
+        new Ancestry(gateway, deadline)
+            .partedAt(Stream.concat(views.stream(), Stream.of(source, targetRead.get())).toList());
+    uncollected.ignore(
+        new Bygones(storedBases, stored(() -> source), stored(targetRead), partedAt)::among);
     Absences inSource = absences(side(() -> source), () -> source, views);
     Absences inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =
@@ -255,40 +263,53 @@ final class Merge {
       Doubts doubts =
           new Doubts(stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
       page(
-          targetRead.get(),
-          source,
+          new Difference(gateway, targetRead.get(), source, uncollected),
           Spans.all(),
           differences -> doubts.list(picks.among(differences), conflicts));
       hashesDone = 0;
     }
     ThreeWay threeWay =
         new ThreeWay(sides, picks, conflicts, edits, bringsOldImports(source, views));
-    for (int i = 0; i < views.size(); i++) {
-      int base = i;
-      Parallel.forEach(
-          gateway.lane(),
-          Slices.of(fibers),
-          fibers,
-          span ->
-              page(
-                  views.get(base),
-                  source,
-                  span,
-                  changes -> {
-                    sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-                    threeWay.decide(picks.among(inSource.byUsers(bases.sinceAll(base, changes))));
-                  }));
-    }
-    if (edits.cuts() > 0 && !isStopped()) {
-      cutting = sides;
-      settleCuts(sides, views.getFirst(), edits, outcome);
-    }
-    boolean filled = inSource.hasFilled() || inTarget.hasFilled();
-    // An entity that a limited merge brings back may have links to others that it does not.
-    if (!isStopped() && (uncollected.metRemains() || filled || isLimited())) {
-      try (Memory memory = new Memory(gateway.heap())) {
-        new Revival(sides, Side.of(gateway, source, deadline), target, edits, memory)
-            .settle(outcome);
+    try (Memory memory = new Memory(gateway.heap())) {
+      List<Version> formerLinks = new ArrayList<>();
+      for (int i = 0; i < views.size(); i++) {
+        int base = i;
+        Difference difference =
+            new Difference(gateway, views.get(base), source, uncollected)
+                .onFormerLinks(
+                    link -> {
+                      memory.take(link.getSerializedSize());
+                      formerLinks.add(Records.detached(link));
+                    });
+        pageAll(
+            difference,
+            fibers,
+            changes -> {
+              sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
+              threeWay.decide(picks.among(inSource.byUsers(bases.sinceAll(base, changes))));
+            });
+      }
+      Side live = Side.of(gateway, source, deadline);
+      if (uncollected.metReturn() && !isStopped()) {
+        Side inStore = checked.apply(stored(targetRead));
+        Repeats repeats = new Repeats(sides, live, target, inStore, outcome.written(), edits);
+        for (View base : views) {
+          pageAll(
+              new Difference(gateway, base, source),
+              1,
+              changes -> repeats.carry(picks.among(changes)));
+        }
+      }
+      if (edits.cuts() > 0 && !isStopped()) {
+        cutting = sides;
+        settleCuts(sides, views.getFirst(), edits, outcome);
+      }
+      boolean filled = inSource.hasFilled() || inTarget.hasFilled();
+      // An entity that a limited merge brings back may have links to others that it does not.
+      if (!isStopped() && (uncollected.metRemains() || filled || isLimited())) {
+        Revival revival = new Revival(sides, live, stored(() -> source), target, edits, memory);
+        revival.settle(outcome);
+        revival.handOn(isLimited() ? List.of() : formerLinks, outcome.written());
       }
     }
     return edits;
@@ -321,8 +342,12 @@ final class Merge {
   }
 
   /** Hands over the source's changes. */
-  private void page(View base, View source, Span whole, Consumer<Difference.Slice> decide) {
-    Difference difference = new Difference(gateway, base, source, uncollected);
+  private void pageAll(Difference difference, int fibers, Consumer<Difference.Slice> decide) {
+    Parallel.forEach(
+        gateway.lane(), Slices.of(fibers), fibers, span -> page(difference, span, decide));
+  }
+
+  private void page(Difference difference, Span whole, Consumer<Difference.Slice> decide) {
     int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
     int records = Math.min(FIRST_PAGE_RECORDS, most);
     for (Span span = whole; span != null; ) {

@@ -7,11 +7,11 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -108,8 +108,8 @@ final class Reroutes {
       spans.add(Spans.entity(ids.get(i), Part.OUT, named.get(i).isEmpty() ? Part.OUT : Part.IN));
     }
     var links =
-        Stream.of(sides.base().all().getFirst(), sides.source(), sides.target())
-            .map(side -> links(side, spans))
+        Stream.of(sides.base().all(), List.of(sides.source()), List.of(sides.target()))
+            .map(some -> links(some, spans))
             .toList();
     hideLinksLeftOut(links.get(0), links.get(1));
     for (int i = 0; i < ids.size(); i++) {
@@ -277,16 +277,23 @@ final class Reroutes {
     return id.endsWith(".0") ? id.substring(0, id.length() - 2) : id;
   }
 
-  /** By entity, its links under their outgoing keys, until they show that it is a hub. */
-  private static Map<String, Map<ByteString, ByteString>> links(Side side, List<Span> spans) {
+  /** By entity, the links that any of the sides has, under their outgoing keys. */
+  private static Map<String, Map<ByteString, ByteString>> links(List<Side> all, List<Span> spans) {
     Map<String, Map<ByteString, ByteString>> links = new HashMap<>();
+    all.forEach(side -> addLinks(side, spans, links));
+    return links;
+  }
+
+  /** Those of an entity, until they show that it is a hub. */
+  private static void addLinks(
+      Side side, List<Span> spans, Map<String, Map<ByteString, ByteString>> links) {
     for (List<Span> asked = spans; !asked.isEmpty(); ) {
       List<Page> pages = side.pages(asked, LINKS_MAX, false);
       for (Version record :
           pages.stream().flatMap(page -> Pages.versions(page).stream()).toList()) {
         ByteString key = record.getKey();
         links
-            .computeIfAbsent(Keys.entity(key), _ -> new LinkedHashMap<>())
+            .computeIfAbsent(Keys.entity(key), _ -> new TreeMap<>(Spans.ORDER))
             .put(Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key), record.getValue());
       }
       asked =
@@ -296,7 +303,6 @@ final class Reroutes {
                       links.getOrDefault(Keys.entity(rest.getFrom()), Map.of()).size() < LINKS_MAX)
               .toList();
     }
-    return links;
   }
 
   private static boolean isImported(ByteString link) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
@@ -36,6 +38,7 @@ final class Revival {
 
   private final Sides sides;
   private final Side liveSource;
+  private final Side storedSource;
   private final Side liveTarget;
   private final Edits edits;
   private final Memory memory;
@@ -43,9 +46,16 @@ final class Revival {
   private final Deque<String> open = new ArrayDeque<>();
   private String lastUncounted = "";
 
-  Revival(Sides sides, Side liveSource, Side liveTarget, Edits edits, Memory memory) {
+  Revival(
+      Sides sides,
+      Side liveSource,
+      Side storedSource,
+      Side liveTarget,
+      Edits edits,
+      Memory memory) {
     this.sides = sides;
     this.liveSource = liveSource;
+    this.storedSource = storedSource;
     this.liveTarget = liveTarget;
     this.edits = edits;
     this.memory = memory;
@@ -61,11 +71,44 @@ final class Revival {
         ids.add(open.remove());
       }
       edits.copyEntities(merged, ids);
+      ids.forEach(id -> edits.write(Records.of(Rebirth.revival(id), ByteString.EMPTY)));
       merged.forEach(
           Lists.transform(ids, id -> Spans.links(id, false, null)),
           false,
-          links -> relink(merged, links));
+          links -> relink(merged, withoutFormer(links)));
     }
+  }
+
+  /**
+   * Hands on the source's former links as remains. Otherwise the target would seem to have removed
+   * them, to a branch that has them.
+   */
+  void handOn(Collection<Version> formerLinks, Side written) {
+    Side merged = sides.target().under(written);
+    for (List<Version> some : Iterables.partition(formerLinks, Side.SPANS_PER_READ)) {
+      List<ByteString> keys = Lists.transform(some, Version::getKey);
+      Set<ByteString> present = merged.newest(keys).keySet();
+      Set<String> gone = new HashSet<>(merged.missing(Lists.transform(keys, Keys::entity)));
+      some.stream()
+          .filter(link -> !present.contains(link.getKey()))
+          .filter(link -> !gone.contains(Keys.entity(link.getKey())))
+          .forEach(link -> writeAtBothEnds(Remains.of(link, 0)));
+    }
+  }
+
+  /** An entity that the source has made again does not get the old one's links back. */
+  private List<Version> withoutFormer(List<Version> links) {
+    Map<ByteString, Version> inSource =
+        storedSource.newest(Lists.transform(links, Version::getKey));
+    inSource.values().removeIf(link -> !Remains.areIn(link));
+    Set<String> collected =
+        new HashSet<>(liveSource.missing(inSource.keySet().stream().map(Keys::entity).toList()));
+    return links.stream()
+        .filter(
+            link ->
+                !inSource.containsKey(link.getKey())
+                    || collected.contains(Keys.entity(link.getKey())))
+        .toList();
   }
 
   /** A link is dealt with at its source. */

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -84,6 +86,14 @@ interface Side {
       all.addAll(Lookups.toEnds(some, asked -> pages(asked, 0, false)));
     }
     return all;
+  }
+
+  /** The records that it has under these keys. */
+  default Map<ByteString, Version> newest(List<ByteString> keys) {
+    Map<ByteString, Version> found = new LinkedHashMap<>();
+    read(keys.stream().distinct().map(Spans::of).toList())
+        .forEach(versions -> versions.forEach(each -> found.put(each.getKey(), each)));
+    return found;
   }
 
   /** The value under each key; null where there is none. */

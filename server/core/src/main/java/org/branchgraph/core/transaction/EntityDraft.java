@@ -84,9 +84,14 @@ final class EntityDraft {
     return created.size() + setSince.size();
   }
 
-  /** Empty if it has no content. */
-  ByteString contentRef() {
-    return contentRef;
+  /** Whether it is known to have the content that the value of such a record names. */
+  boolean hasContent(ByteString ref) {
+    return ref.equals(contentRef) && !(ref.isEmpty() && isReborn());
+  }
+
+  /** Merges may see props and content that this does not, unless a record removes them. */
+  private boolean isReborn() {
+    return setSince.containsKey(Rebirth.mark(id));
   }
 
   /** Empty if it has no such prop. */
@@ -95,8 +100,7 @@ final class EntityDraft {
   }
 
   boolean has(String prop, Value value) {
-    if (value.getSerializedSize() == 0 && setSince.containsKey(Rebirth.mark(id))) {
-      // Merges may see a prop that this does not, unless a record removes it.
+    if (value.getSerializedSize() == 0 && isReborn()) {
       return ByteString.EMPTY.equals(setSince.get(Keys.prop(id, prop)));
     }
     ByteString present = encoded(prop);

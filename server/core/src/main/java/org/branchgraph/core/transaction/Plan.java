@@ -216,8 +216,8 @@ final class Plan {
             Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.PROP)), source::read);
     List<Version> tidied = new ArrayList<>(0);
     for (String id : ids) {
-      PropsTally before = new PropsTally();
-      PropsTally after = new PropsTally();
+      PropsTally before = new PropsTally(0);
+      PropsTally after = new PropsTally(TIDIED_MAX - tidied.size());
       reader.next(
           (span, page) -> {
             work.cover(
@@ -230,12 +230,11 @@ final class Plan {
             for (PageCursor record = PageCursor.of(writes.over(span, page));
                 record.valid();
                 record.next()) {
-              if (!after.add(record) && tidied.size() < TIDIED_MAX) {
-                tidied.add(Records.detached(Records.tombstone(record.key())));
-              }
+              after.add(record);
               work.step(record.value().size());
             }
           });
+      tidied.addAll(after.tidying());
       Limits.checkGrowth(id, before.size(), after.size());
     }
     tidied.forEach(this::write);
@@ -528,7 +527,7 @@ final class Plan {
     }
     if (setsContent || !wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
-      if (writesAll || !content.getValue().equals(entity.contentRef())) {
+      if (writesAll || !entity.hasContent(content.getValue())) {
         changes.add(content);
       }
     }

@@ -15,6 +15,7 @@ import org.branchgraph.api.SetProps;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.model.Graph.Thing;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,32 @@ class MergeRebirthTest {
           }
           new Merges(site).merge("study", "main");
           assertDam(site, Map.of("height", 40L));
+        });
+  }
+
+  @Test
+  void contentThatAPutClearsGoesFromTheTarget() {
+    play(
+        site -> {
+          Edit.Builder put = Edit.newBuilder().setPut(Entity.newBuilder().setId("dam"));
+          site.branch("study").write(tx -> tx.edit(put.setSetsContent(true).build()));
+          new Merges(site).merge("study", "main");
+          assertThat(site.graph("main").entities().get("dam"))
+              .extracting(Thing::content)
+              .isEqualTo(ByteString.EMPTY);
+        });
+  }
+
+  @Test
+  void putWithLargePropsWipesNothingEither() {
+    play(
+        site -> {
+          String series = "x".repeat(1 << 20);
+          put(site, Map.of("series", series));
+          site.branch("study").write(tx -> tx.set("dam", Map.of("owner", Props.NONE)));
+          put(site, Map.of("series", series + "y"));
+          new Merges(site).merge("study", "main");
+          assertDam(site, Map.of("height", 40L, "gates", 2L, "series", series + "y"));
         });
   }
 

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.model.Graph.Arc;
@@ -72,6 +73,31 @@ class MergeReroutesTest {
                       });
             }
             assertPreferredSideWins(site);
+          });
+    }
+  }
+
+  @Test
+  void orderOfTheBasesDecidesNoRoute() {
+    for (List<String> order : List.of(List.of("x", "y"), List.of("y", "x"))) {
+      Site.play(
+          1,
+          site -> {
+            var merges = new Merges(site);
+            merges.draw("main", "root>a", "root>b", "root>c", "root>d");
+            Stream.of("study", "x", "y").forEach(site.branch("main")::fork);
+            for (String base : order) {
+              merges.draw(base, base.equals("x") ? "a>b" : "root>gauge");
+              merges.merge(base, "main");
+              merges.merge(base, "study");
+            }
+            for (String side : List.of("main", "study")) {
+              merges.cut(side, "a", "b");
+              merges.draw(side, side.equals("main") ? "a>c" : "a>d");
+            }
+            assertThat(merges.merge("study", "main").getConflictsList())
+                .extracting(MergeConflict::getKind)
+                .containsExactly("route");
           });
     }
   }

@@ -64,7 +64,6 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("A chain of backups keeps remains that the original has pruned since")
   void idThatWasCollectedLongAgoAndMadeAgainOnBothSidesMergesAsInTheOriginal() {
     play(
         1,
@@ -89,8 +88,36 @@ class RestoredMergesTest {
                               }));
           home.backUp();
 
-          assertThat(conflicts(home.restored("restored"), "wet", "main"))
+          History restored = home.restored("restored");
+          assertThat(conflicts(restored, "wet", "main"))
+              .isNotEmpty()
               .isEqualTo(conflicts(home, "wet", "main"));
+          assertThat(conflicts(restored, "main", "wet")).isEqualTo(conflicts(home, "main", "wet"));
+        });
+  }
+
+  @Test
+  void remainsThatOnlyAPartnersCopyStillHasMakeNoConflict() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          site.tag("main", "old", site.branch("main").latestStamp());
+          site.branch("main").write(tx -> tx.create("dam", "Dam", Map.of("height", 40)));
+          while (site.graph("main").entities().containsKey("dam")) {
+            site.world.sleep(1000);
+            site.client.collect(false);
+          }
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "r0", 7);
+          site.forgetPartners();
+          home.age();
+          lab.sync("study", home, "lab");
+          home.fork("lab/study", "review");
+
+          assertThat(conflicts(home, "main", "review")).isEmpty();
         });
   }
 

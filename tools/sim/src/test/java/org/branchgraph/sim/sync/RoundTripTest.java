@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,7 +9,9 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
@@ -24,14 +27,23 @@ import org.junit.jupiter.api.Test;
 
 /** Two clusters work, sync and back up at random. Each chain restores to what its cluster was. */
 class RoundTripTest {
-  private static final String REFUSED = "refused: ";
+  /** What a merge would do, or else why it is refused. */
+  private record Trial(MergeResult result, String refusal) {
+    /** The conflicts, without the values that they show. */
+    Set<String> disputes(boolean withUnexplained) {
+      return result.getConflictsList().stream()
+          .filter(each -> withUnexplained || !each.getSource().equals("deleted or collected"))
+          .map(each -> String.join(" ", each.getKind(), each.getId(), each.getName()))
+          .collect(Collectors.toSet());
+    }
+  }
 
   /** The files of a backup and of those that it goes on from, and what they must restore to. */
   private record Chain(
       List<Manifest> manifests,
       List<ByteString> chunks,
       Map<String, String> snapshots,
-      Map<String, String> merges) {}
+      Map<String, Trial> merges) {}
 
   @Test
   void everyChainRestoresToTheSameSnapshotsAndMerges() {
@@ -72,10 +84,7 @@ class RoundTripTest {
       Operator operator = both.get(side);
       Chain last = backUp(operator, chains.get(side));
       Site heir = restore(operator, last, "last" + side);
-      // With garbage, the original may prune remains before it is asked.
-      if (!hasGarbage(world)) {
-        assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
-      }
+      assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
       restore(operator, world.pick(chains.get(side)), "any" + side);
       operator.site.assertSound();
     }
@@ -102,11 +111,9 @@ class RoundTripTest {
     long stamp = manifests.getLast().getStamp();
     operator.note("back up since %s at %s".formatted(since, stamp), "");
     Map<String, String> snapshots = snapshots(site, stamp);
-    Map<String, String> merges = merges(site, site.ownBranchNames());
+    Map<String, Trial> merges = merges(site, site.ownBranchNames());
     boolean swept = !snapshots.equals(snapshots(site, 0));
-    // See RestoredMergesTest, which has the cases that are left out here.
-    boolean oldRemains = hasGarbage(world) && since != 0;
-    earlier.add(new Chain(manifests, chunks, snapshots, swept || oldRemains ? Map.of() : merges));
+    earlier.add(new Chain(manifests, chunks, snapshots, swept ? Map.of() : merges));
     return earlier.getLast();
   }
 
@@ -118,34 +125,52 @@ class RoundTripTest {
     boolean hasMirrors =
         chain.manifests().getLast().getBranchesList().stream()
             .anyMatch(Manifest.Entry::hasMirrorOf);
-    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors);
+    boolean oldRemains = hasGarbage(heir.world) && chain.manifests().size() > 1;
+    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors, oldRemains);
     heir.assertSound();
     return heir;
   }
 
   private static void assertStudiesComeHome(Site partner, Site original, Chain last, Site heir) {
     Map<String, String> studies = snapshots(partner, 0);
-    Map<String, String> inHeir = merges(heir, syncHome(partner, heir));
+    Map<String, Trial> inHeir = merges(heir, syncHome(partner, heir));
     List<String> mirrors = syncHome(partner, original);
-    Map<String, String> inOriginal = merges(original, mirrors);
+    Map<String, Trial> inOriginal = merges(original, mirrors);
     boolean swept =
         !studies.equals(snapshots(partner, 0)) || !last.snapshots().equals(snapshots(original, 0));
     if (!swept) {
-      assertSameMerges(inHeir, inOriginal, true);
+      assertSameMerges(inHeir, inOriginal, true, hasGarbage(heir.world));
     }
   }
 
-  /** A base that only retention or a mirror holds is in no backup, and a merge may say so. */
+  /**
+   * The heir may be more wary than the original, and never less.
+   *
+   * @param withMirrors a base may then be one that only retention or a mirror holds. The heir says
+   *     that it lacks it, or that it cannot tell who has removed an entity since
+   * @param oldRemains the heir may have remains that the original has pruned. These conflict and
+   *     count as they did there before
+   */
   private static void assertSameMerges(
-      Map<String, String> inHeir, Map<String, String> inOriginal, boolean mayLackBase) {
+      Map<String, Trial> inHeir,
+      Map<String, Trial> inOriginal,
+      boolean withMirrors,
+      boolean oldRemains) {
     inOriginal.forEach(
-        (merge, result) -> {
-          String restored = String.valueOf(inHeir.get(merge));
-          if (!result.startsWith(REFUSED)
-              && !(mayLackBase && restored.contains("is no longer stored"))) {
-            assertThat(restored)
-                .withFailMessage("%s gives %s in place of %s", merge, restored, result)
-                .isEqualTo(result);
+        (merge, original) -> {
+          Trial restored = requireNonNull(inHeir.get(merge), merge);
+          if (!original.refusal().isEmpty()
+              || (withMirrors && restored.refusal().contains("is no longer stored"))) {
+            return;
+          }
+          assertThat(restored.refusal()).as(merge).isEmpty();
+          if (oldRemains) {
+            assertThat(restored.disputes(true)).as(merge).containsAll(original.disputes(false));
+          } else if (withMirrors && !restored.disputes(true).equals(restored.disputes(false))) {
+            assertThat(restored.disputes(true)).as(merge).containsAll(original.disputes(true));
+            assertThat(original.disputes(true)).as(merge).containsAll(restored.disputes(false));
+          } else {
+            assertThat(restored).as(merge).isEqualTo(original);
           }
         });
   }
@@ -176,17 +201,17 @@ class RoundTripTest {
   }
 
   /** What each merge of a source into one of the cluster's own branches would do, if possible. */
-  private static Map<String, String> merges(Site site, List<String> sources) {
-    Map<String, String> results = new TreeMap<>();
+  private static Map<String, Trial> merges(Site site, List<String> sources) {
+    Map<String, Trial> results = new TreeMap<>();
     for (String source : sources) {
       for (String target : site.ownBranchNames()) {
         var request = History.request(source, target).setDryRun(true).setPrefer(Side.SOURCE);
         String merge = "%.10s into %.10s".formatted(source, target);
         try {
           MergeResult result = History.send(site, request);
-          results.put(merge, result.toBuilder().clearStamp().toString().replace('\n', ' '));
+          results.put(merge, new Trial(result.toBuilder().clearStamp().build(), ""));
         } catch (ClientError refusal) {
-          results.put(merge, REFUSED + refusal.getMessage());
+          results.put(merge, new Trial(MergeResult.getDefaultInstance(), refusal.toString()));
         }
       }
     }

@@ -98,6 +98,9 @@ final class Gleaning {
     int foundBefore = found;
     // A sweep leaves content under the version that it was written with.
     boolean holdsContent = false;
+    // A sweep tells by the oldest header who else may have the entity.
+    boolean tellsBirth = part == Part.HEADER && StoredValues.isLive(walk.value());
+    Runnable dropBirth = () -> {};
     walk.skipAbove(needs.from());
     for (long replacedAt = Long.MAX_VALUE; walk.isInRecordOf(first); walk.next()) {
       long stamp = walk.stamp();
@@ -110,7 +113,16 @@ final class Gleaning {
       boolean spent = !unneeded && !holdsContent && isSpent(walk, part);
       holdsContent =
           part == Part.CONTENT && !unneeded && !spent && StoredValues.hasRemains(walk.value());
-      if (unneeded) {
+      tellsBirth &= StoredValues.isLive(walk.value());
+      if (tellsBirth) {
+        dropBirth.run();
+        dropBirth = () -> {};
+      }
+      if (unneeded && tellsBirth && needs.isShared(stamp, Long.MAX_VALUE)) {
+        Version birth = named(walk).build();
+        byte[] value = walk.value();
+        dropBirth = () -> add(birth, value, findsOfLayer().replaced);
+      } else if (unneeded) {
         add(named(walk).build(), walk.value(), findsOfLayer().replaced);
       } else if (spent) {
         lastTombstones.add(version(walk));

@@ -23,6 +23,9 @@ final class LastCommits {
   /** The last commit of each interval that is known to keep a version. */
   private final Map<Interval, Long> kept = new HashMap<>();
 
+  /** A round may come to an entity twice, and must not take its own trace for a spare one. */
+  private final Map<Interval, Version> chosen = new HashMap<>();
+
   /** Notes a commit that keeps a version. */
   void keep(int layer, long end, long stamp) {
     kept.merge(new Interval(layer, end), stamp, Math::max);
@@ -35,10 +38,14 @@ final class LastCommits {
         going.stream().sorted(Comparator.comparingLong(Remains::writtenAt).reversed()).toList()) {
       long stamp = Remains.writtenAt(tombstone);
       Interval interval = new Interval(layer, needs.nextReadable(stamp));
-      if (Keys.part(tombstone.getKey()).isMerged() && stamp > kept.getOrDefault(interval, 0L)) {
+      long last = kept.getOrDefault(interval, 0L);
+      if (stamp == last && tombstone.equals(chosen.get(interval)) && !traces.contains(tombstone)) {
+        traces.add(tombstone);
+      } else if (Keys.part(tombstone.getKey()).isMerged() && stamp > last) {
         kept.put(interval, stamp);
         ByteString key = Keys.trace(Keys.entity(tombstone.getKey()));
         traces.add(Version.newBuilder().setKey(key).setStamp(stamp).build());
+        chosen.put(interval, traces.getLast());
       }
     }
     return traces;

@@ -1,0 +1,90 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Version;
+
+/**
+ * Finds the remains from before the sides parted that a merge must do without. Those may be pruned
+ * at any time, and at another in each copy, which must not change the result. All sides are read as
+ * they are stored.
+ *
+ * @param partedAt the sides descend from the bases up to this stamp. A later sweep may have passed
+ *     a side by
+ */
+record Bygones(List<Side> bases, Side source, Side target, long partedAt) {
+  /** Takes remains of bodies. */
+  Set<ByteString> among(List<Version> remains) {
+    List<Version> old =
+        remains.stream()
+            .filter(each -> each.getStamp() <= partedAt || Rebirth.isFormerHeader(each.getKey()))
+            .toList();
+    Set<String> remade =
+        madeAgainOnBothSides(
+            old.stream().map(each -> Keys.entity(each.getKey())).collect(Collectors.toSet()));
+    Set<ByteString> bygone =
+        prunedAnywhere(
+            old.stream().filter(each -> each.getStamp() <= partedAt).map(Version::getKey).toList());
+    old.stream()
+        .map(Version::getKey)
+        .filter(key -> remade.contains(Keys.entity(key)))
+        .forEach(bygone::add);
+    return bygone;
+  }
+
+  /** Otherwise the snapshots that still have them would seem to differ from the others. */
+  private Set<ByteString> prunedAnywhere(List<ByteString> keys) {
+    Set<ByteString> pruned = new HashSet<>();
+    for (Side side : Iterables.concat(bases, List.of(source, target))) {
+      pruned.addAll(Sets.difference(Set.copyOf(keys), side.newest(keys).keySet()));
+    }
+    return pruned;
+  }
+
+  /** These are two new entities, between which the old one must not decide. */
+  private Set<String> madeAgainOnBothSides(Set<String> ids) {
+    Map<String, Long> sweeps = new HashMap<>(Maps.asMap(ids, id -> 0L));
+    for (Side base : bases) {
+      Function<String, Version> header = stored(base, sweeps.keySet(), Keys::header);
+      sweeps.keySet().removeIf(id -> !Remains.areIn(header.apply(id)));
+      sweeps.replaceAll((id, stamp) -> Math.max(stamp, header.apply(id).getStamp()));
+    }
+    sweeps.values().removeIf(stamp -> stamp > partedAt);
+    for (Side side : List.of(source, target)) {
+      Function<String, Version> header = stored(side, sweeps.keySet(), Keys::header);
+      sweeps
+          .entrySet()
+          .removeIf(each -> !isMadeAfter(header.apply(each.getKey()), each.getValue()));
+      Function<String, Version> revival = stored(side, sweeps.keySet(), Rebirth::revival);
+      sweeps.keySet().removeIf(id -> isPartOf(revival.apply(id), header.apply(id)));
+    }
+    return sweeps.keySet();
+  }
+
+  private static boolean isMadeAfter(Version header, long stamp) {
+    return (header.hasValue() || Remains.areIn(header)) && Remains.writtenAt(header) > stamp;
+  }
+
+  /** Remains that are older than the header are those of an earlier entity. */
+  private static boolean isPartOf(Version record, Version header) {
+    return record.hasValue() || (Remains.areIn(record) && record.getStamp() >= header.getStamp());
+  }
+
+  private static Function<String, Version> stored(
+      Side side, Set<String> ids, Function<String, ByteString> key) {
+    Map<ByteString, Version> found = side.newest(ids.stream().sorted().map(key).toList());
+    return id -> found.getOrDefault(key.apply(id), Version.getDefaultInstance());
+  }
+}
