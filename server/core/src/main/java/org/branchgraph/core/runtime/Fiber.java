@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * threads themselves would not do: they can give way at any contended lock, and their scheduler
  * cannot be made to repeat a run.
  */
-final class Fiber implements Runnable {
+public final class Fiber implements Runnable {
   private static final MethodHandle CREATE;
   private static final MethodHandle RESUME;
   private static final MethodHandle SUSPEND;
@@ -77,6 +77,12 @@ final class Fiber implements Runnable {
 
   static Fiber current() {
     return Invariants.present(RUNNING.get().fiber, "a fiber to wait in");
+  }
+
+  /** Suspends the calling fiber until the tasks that are queued on its lane have run. */
+  public static void stepBack() {
+    current().wake();
+    suspend();
   }
 
   static void suspend() {

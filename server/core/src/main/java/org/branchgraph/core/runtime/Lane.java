@@ -84,6 +84,13 @@ public interface Lane extends Executor {
     woken.await();
   }
 
+  /** How long a task waits for its turn. The calling fiber waits as long. */
+  default long lagMillis() {
+    long began = nanos();
+    Fiber.stepBack();
+    return (nanos() - began) / 1_000_000;
+  }
+
   /** Runs a fiber on another lane of this node, and delivers its result on this one. */
   default <T> Promise<T> on(Lane other, Supplier<T> body) {
     Promise<T> result = new Promise<>();

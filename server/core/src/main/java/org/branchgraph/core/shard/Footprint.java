@@ -161,10 +161,14 @@ final class Footprint {
   }
 
   boolean operatesOnWritesOf(Footprint other, long position) {
-    return hasOperations()
-        && !other.writes.isEmpty()
-        && operationsByPosition.get(position).stream()
-            .anyMatch(each -> other.writeOf(each.getKey()) != null);
+    if (hasOperations() && !other.writes.isEmpty()) {
+      for (PropOperation each : operationsByPosition.get(position)) {
+        if (other.writeOf(each.getKey()) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Whether both may write one record there. */

@@ -13,13 +13,10 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -42,6 +39,9 @@ final class Leader {
   /** A larger commit is likely to miss some row, and would then be checked twice. */
   private static final int POSITIONS_AT_ONCE = 64;
 
+  /** Every replica keeps each in memory, and after a fault each must be settled. */
+  private static final int PREPARES_MAX = 16_384;
+
   final Proposer proposer;
   final LockManager lockManager;
 
@@ -61,7 +61,7 @@ final class Leader {
   /** Stages whose end is logged, and perhaps not applied yet. */
   private final LongSet abandoned = new LongOpenHashSet();
 
-  private final Set<Locks.Hold> inLine = new HashSet<>();
+  private final SumLine sumLine;
   private @Nullable Promise<Done> splitEnded;
   private boolean draining;
 
@@ -71,6 +71,7 @@ final class Leader {
     state = replica.state;
     locks = replica.locks;
     lockManager = new LockManager(replica.lane, locks, proposer);
+    sumLine = new SumLine(replica, this);
   }
 
   /**
@@ -268,6 +269,11 @@ final class Leader {
       throw reused();
     }
     proposer.requireRoom();
+    if (request.getParticipantsCount() > 0
+        && state.prepares.all().size() + preparing.size() >= PREPARES_MAX) {
+      throw Failure.Kind.OVERLOADED.because(
+          "shard " + replica.id() + " is overloaded with undecided commits; try again later");
+    }
   }
 
   /** 0 unless the attempt is prepared here, and undecided. */
@@ -294,23 +300,30 @@ final class Leader {
     Attempt attempt = new Attempt(decision.getId(), decision.getAttempt());
     requireFits(decision, attempt);
     proposer.witness(decision.getStamp());
-    Decision.Builder logged = decision.toBuilder();
     Prepares.Undecided prepare = state.prepares.get(attempt);
-    if (prepare != null) {
-      if (isInLine(prepare)) {
-        return;
-      }
-      if (decision.getStamp() != 0 && prepare.hold().footprint.hasOperations()) {
-        logged.addAllSums(sumsInOrder(prepare, decision.getStamp()));
-        requireFits(decision, attempt);
-      }
-      prepare.hold().decide();
+    if (prepare == null) {
+      proposer.append(Command.newBuilder().setDecision(decision).build()).await();
+    } else if (isInLine(prepare)) {
+      return;
+    } else if (decision.getStamp() != 0 && prepare.hold().footprint.hasOperations()) {
+      sumLine
+          .join(
+              prepare,
+              decision.getStamp(),
+              sums -> {
+                requireFits(decision, attempt);
+                return logDecision(prepare, decision.toBuilder().addAllSums(sums).build());
+              })
+          .await();
+    } else {
+      logDecision(prepare, decision).await();
     }
-    Command command = Command.newBuilder().setDecision(logged).build();
-    (prepare == null
-            ? proposer.append(command)
-            : proposer.appendDecision(command, prepare.prepared()))
-        .await();
+  }
+
+  private Promise<Done> logDecision(Prepares.Undecided prepare, Decision decision) {
+    prepare.hold().decide();
+    return proposer.appendDecision(
+        Command.newBuilder().setDecision(decision).build(), prepare.prepared());
   }
 
   /** A lower stamp was decided for an earlier commit with the same id. */
@@ -322,36 +335,7 @@ final class Leader {
 
   /** Whether its decision is known here, and only waits for those of earlier adds. */
   boolean isInLine(Prepares.Undecided prepare) {
-    return inLine.contains(prepare.hold());
-  }
-
-  /**
-   * Waits for the adds that come before a prepare's, for as long as this leads: a decision that was
-   * given up would have to be learned again, and all later ones wait for it. Empty if its decision
-   * is logged already.
-   */
-  private Collection<Version> sumsInOrder(Prepares.Undecided prepare, long stamp) {
-    Locks.Hold hold = prepare.hold();
-    CommitRequest request = prepare.prepared().getRequest();
-    inLine.add(hold);
-    try {
-      while (hold.guardsReads()
-          && state.layer(request.getLayer()).getLife() != LayerState.Life.DROPPED) {
-        requireLeading();
-        hold.place(stamp);
-        Escrow escrow = new Escrow(replica, request);
-        Locks.Hold earlier = escrow.addingBefore(stamp);
-        if (earlier == null) {
-          hold.sums = escrow.sums();
-          return hold.sums.values();
-        }
-        proposer.awaitLock(earlier.passed(), replica.lane.deadline(LOCK_WAIT_MILLIS));
-      }
-    } finally {
-      inLine.remove(hold);
-    }
-    requireLeading();
-    return List.of();
+    return sumLine.has(prepare);
   }
 
   /** Closes the door on a commit, and then says how far it had come. */

@@ -82,8 +82,9 @@ public final class Replicas {
     rpc.serve(
         ShardCalls.LEADER_STATUS,
         (shard, request) -> {
+          long lag = request.getLag() ? rpc.lane().lagMillis() : 0;
           get(shard).requireLeader();
-          return status(shard, request.getLayer());
+          return status(shard, request.getLayer()).toBuilder().setLagMillis(lag).build();
         });
     serveChange(ShardCalls.REFUSE, (shard, refusal) -> get(shard).requireLeader().refuse(refusal));
     rpc.serveSteps(

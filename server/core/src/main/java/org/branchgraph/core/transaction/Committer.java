@@ -12,6 +12,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
@@ -49,29 +50,35 @@ final class Committer {
   private final Views views;
   private final Outcomes outcomes;
   private final ReplicaRoom room;
+  private final ShardWindows shardWindows;
+  private final AddWindows addWindows;
   private final Deadline deadline;
   private int attempts;
   private int unanswered;
+  private boolean retried;
 
   /** What all of a lane's commits share. */
-  record Factory(Router router, Clock clock, Views views, Outcomes outcomes, ReplicaRoom room) {
-    Committer until(Deadline deadline) {
-      return new Committer(router, clock, views, outcomes, room, deadline);
-    }
-  }
-
-  private Committer(
+  record Factory(
       Router router,
       Clock clock,
       Views views,
       Outcomes outcomes,
       ReplicaRoom room,
-      Deadline deadline) {
-    this.router = router;
-    this.clock = clock;
-    this.views = views;
-    this.outcomes = outcomes;
-    this.room = room;
+      ShardWindows shardWindows,
+      AddWindows addWindows) {
+    Committer until(Deadline deadline) {
+      return new Committer(this, deadline);
+    }
+  }
+
+  private Committer(Factory shared, Deadline deadline) {
+    router = shared.router();
+    clock = shared.clock();
+    views = shared.views();
+    outcomes = shared.outcomes();
+    room = shared.room();
+    shardWindows = shared.shardWindows();
+    addWindows = shared.addWindows();
     this.deadline = deadline;
   }
 
@@ -91,7 +98,7 @@ final class Committer {
             deadline,
             map -> {
               permit(author, map, whole);
-              return attempt(split(map, whole.setAttempt(++attempts).build()));
+              return attempt(map, whole.setAttempt(++attempts).build());
             });
       } catch (Failure failure) {
         if (failure.kind() == UNORDERED) {
@@ -145,12 +152,23 @@ final class Committer {
             () -> requireSmallEnough(Participants.split(map, whole)));
   }
 
-  private long attempt(List<Share> parts) {
-    return room.withRoomFor(parts, deadline, () -> send(parts));
+  private long attempt(CatalogView map, CommitRequest whole) {
+    List<Share> parts = split(map, whole);
+    // One that waits for a leader must keep nobody else waiting.
+    leadersOf(parts);
+    Window.Applicant applicant = new Window.Applicant(whole.getId().getClient(), retried, deadline);
+    retried = true;
+    LongSupplier send =
+        () -> {
+          shardWindows.pass(parts, applicant);
+          return room.withRoomFor(parts, deadline, () -> send(parts));
+        };
+    return whole.getOperationsCount() > 0 && map.onlyShardOf(whole.getLayer()) == null
+        ? addWindows.during(whole, applicant, send)
+        : send.getAsLong();
   }
 
-  private long send(List<Share> parts) {
-    // Send nothing until every shard has a leader, so that a minority's refusal is certain.
+  private String[] leadersOf(List<Share> parts) {
     if (parts.size() > 1) {
       parts.forEach(part -> router.lastLeaderOf(part.shard()));
     }
@@ -158,6 +176,12 @@ final class Committer {
     for (int i = 0; i < leaders.length; i++) {
       leaders[i] = router.liveLeaderOf(parts.get(i).shard(), deadline);
     }
+    return leaders;
+  }
+
+  private long send(List<Share> parts) {
+    // Send nothing until every shard has a leader, so that a minority's refusal is certain.
+    String[] leaders = leadersOf(parts);
     if (deadline.passed()) {
       throw UNAVAILABLE.because("the commit could not be sent in time; try again");
     }

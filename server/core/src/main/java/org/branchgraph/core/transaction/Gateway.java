@@ -41,6 +41,8 @@ public final class Gateway {
     views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader));
     Outcomes outcomes = new Outcomes(router);
     Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
+    ShardWindows shardWindows = new ShardWindows(router);
+    AddWindows addWindows = new AddWindows(rpc.lane());
     transactions =
         new Transactions(
             rpc.lane(),
@@ -49,7 +51,13 @@ public final class Gateway {
             heap,
             new SnapshotFactory(clock, new SnapshotFloor(clock), views, router, fallbacks),
             new Committer.Factory(
-                router, clock, views, outcomes, new ReplicaRoom(rpc, router, heap)));
+                router,
+                clock,
+                views,
+                outcomes,
+                new ReplicaRoom(rpc, router, heap),
+                shardWindows,
+                addWindows));
     sessions =
         new Sessions(
             rpc.lane(),
@@ -57,6 +65,7 @@ public final class Gateway {
             new Referrals(rpc, router, catalog, fallbacks),
             new Resolver(catalog, views, outcomes),
             transactions,
+            new StartQueue(rpc.lane(), shardWindows, addWindows),
             heap);
   }
 

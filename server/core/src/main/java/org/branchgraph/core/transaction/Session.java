@@ -118,20 +118,20 @@ public final class Session {
     open.clear();
   }
 
-  private void start(Request request, long travelledMillis, long waitedMillis) {
+  private boolean start(Request request, long travelledMillis, long waitedMillis) {
     if (request.hasRollback()) {
       ClientTransaction abandoned = open.remove(request.getTransaction());
       if (abandoned != null) {
         abandoned.end();
       }
-      return;
+      return true;
     }
     long timeout = Integer.toUnsignedLong(request.getTimeoutMillis());
     long millisLeft = (timeout == 0 ? DEFAULT_TIMEOUT_MILLIS : timeout) - waitedMillis;
     if (millisLeft < waitedMillis) {
       // Work that ends after its caller has left is wasted, and a commit would have to be resolved.
       send(ReplyDraft.of(request.getId(), Admission.overloaded().toProblem()));
-      return;
+      return false;
     }
     inFlight++;
     admission.beginRequest();
@@ -157,6 +157,7 @@ public final class Session {
                       ? done.await()
                       : ReplyDraft.of(request.getId(), referrals.explain(failure)));
             });
+    return true;
   }
 
   private ReplyDraft serve(Request request, boolean late, long millis) {

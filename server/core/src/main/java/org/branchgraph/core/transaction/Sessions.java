@@ -31,6 +31,7 @@ public final class Sessions {
       Referrals referrals,
       Resolver resolver,
       Transactions transactions,
+      StartQueue starts,
       HeapBudget heap) {
     this.lane = lane;
     this.clock = clock;
@@ -38,7 +39,7 @@ public final class Sessions {
     this.resolver = resolver;
     this.transactions = transactions;
     this.heap = heap;
-    starts = new StartQueue(lane);
+    this.starts = starts;
     lane.every(LEASE_CHECK_MILLIS, () -> List.copyOf(open).forEach(Session::checkLeases));
   }
 

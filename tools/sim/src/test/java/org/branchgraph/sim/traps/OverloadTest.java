@@ -3,12 +3,15 @@ package org.branchgraph.sim.traps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 import static org.branchgraph.core.shard.ShardCalls.COMMIT;
+import static org.branchgraph.core.shard.ShardCalls.DECIDE;
+import static org.branchgraph.core.shard.ShardCalls.REFUSE;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   private static final int FLOOD = 20_000;
+  private static final int WAVE = 4000;
   private static final long SLOW_MILLIS = 400;
 
   @Test
@@ -53,6 +57,41 @@ class OverloadTest {
           assertThat(committed.size()).isBetween(FLOOD / 4, FLOOD / 2);
           assertThat(branch.<Integer>read(tx -> tx.scan().size())).isEqualTo(3 + committed.size());
         });
+  }
+
+  @Test
+  void aShardThatHearsNoDecisionsRefusesFurtherPreparesUntilItDoes() {
+    Stage.playOnce(
+        stage -> {
+          List<Runnable> drops =
+              List.of(
+                  stage.drop(2, DECIDE, stage.leftShard),
+                  stage.drop(2, DECIDE, stage.rightShard),
+                  stage.drop(0, REFUSE, stage.rightShard),
+                  stage.drop(1, REFUSE, stage.leftShard));
+          SimBranch branch = stage.via(2);
+          int committed = 0;
+          for (int sent = 0; sent < FLOOD; sent += WAVE) {
+            List<Promise<Long>> wave =
+                IntStream.range(sent, sent + WAVE)
+                    .mapToObj(i -> stage.attempt(createsOnBothShards(branch, i)::commit))
+                    .toList();
+            committed += Promise.awaitAll(wave).stream().mapToInt(Long::signum).sum();
+          }
+          assertThat(committed).isBetween(16_000, 16_384);
+
+          drops.forEach(Runnable::run);
+          stage.world.sleep(5000);
+          assertThat(codeOf(createsOnBothShards(branch, FLOOD)::commit)).isNull();
+        });
+  }
+
+  private static SimTransaction createsOnBothShards(SimBranch branch, int number) {
+    SimTransaction tx = branch.weak();
+    for (int half = 0; half < 2; half++) {
+      tx.create(Stage.idIn(half, "flood/" + number + "/"), "Drop", Map.of());
+    }
+    return tx;
   }
 
   @Test
