@@ -147,6 +147,7 @@ final class Attempt {
         stamp = Patience.resolve(unknown).orElse(0);
       } catch (IllegalStateException never) {
         outcome = Outcome.UNKNOWN;
+        surprise(never.toString());
       }
     } catch (ConflictException e) {
       outcome = Outcome.CONFLICT;
