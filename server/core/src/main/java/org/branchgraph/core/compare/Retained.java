@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Branch;
@@ -23,6 +24,7 @@ import org.branchgraph.core.view.Layer;
 public final class Retained {
   private final CatalogView catalog;
   private final Supplier<Map<Integer, NavigableSet<Long>>> forkPoints;
+  private final Supplier<Map<Integer, NavigableSet<Long>>> forkPointsOfDeleted;
   private final Supplier<Set<Pin>> pinsThroughForks;
   private final Map<Integer, Set<Long>> pins = new HashMap<>();
 
@@ -30,7 +32,10 @@ public final class Retained {
   public Retained(CatalogView catalog) {
     this.catalog = catalog;
     CatalogView all = catalog instanceof Catalog.Update update ? update.unguarded() : catalog;
-    forkPoints = Suppliers.memoize(() -> findForkPoints(all));
+    forkPoints = Suppliers.memoize(() -> findForkPoints(all, heir -> heir.getDeletedAt() == 0));
+    forkPointsOfDeleted =
+        Suppliers.memoize(
+            () -> findForkPoints(all, heir -> heir.getDeletedAt() >= Math.max(1, all.horizon())));
     pinsThroughForks = Suppliers.memoize(() -> findPinsThroughForks(all));
   }
 
@@ -44,6 +49,16 @@ public final class Retained {
       owner = parent;
     }
     return holdsOwn(owner, stamp);
+  }
+
+  /**
+   * For work that began while a fork lived: until the horizon passes its deletion, it is stored.
+   */
+  boolean holdsForDeletedFork(Branch branch, long stamp) {
+    return forkPointsOfDeleted
+        .get()
+        .getOrDefault(branch.getId(), Collections.emptyNavigableSet())
+        .contains(stamp);
   }
 
   private boolean holdsOwn(Branch branch, long stamp) {
@@ -90,10 +105,11 @@ public final class Retained {
     return found;
   }
 
-  private static Map<Integer, NavigableSet<Long>> findForkPoints(CatalogView catalog) {
+  private static Map<Integer, NavigableSet<Long>> findForkPoints(
+      CatalogView catalog, Predicate<Branch> isHeir) {
     Map<Integer, NavigableSet<Long>> points = new HashMap<>();
     Set<Integer> visited = new HashSet<>();
-    for (Branch heir : catalog.branches().filter(each -> each.getDeletedAt() == 0).toList()) {
+    for (Branch heir : catalog.branches().filter(isHeir).toList()) {
       for (Branch branch = heir; visited.add(branch.getId()); ) {
         Layer origin = Snapshots.origin(catalog, branch);
         if (origin != null) {

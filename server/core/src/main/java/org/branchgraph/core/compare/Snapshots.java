@@ -186,7 +186,9 @@ public final class Snapshots {
     }
     for (Snapshot snapshot : read) {
       Branch branch = catalog.branch(snapshot.getBranch());
-      if (branch == null || !retained.holds(branch, snapshot.getStamp())) {
+      long stamp = snapshot.getStamp();
+      if (branch == null
+          || !(retained.holds(branch, stamp) || retained.holdsForDeletedFork(branch, stamp))) {
         return snapshot;
       }
     }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -26,6 +27,7 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.branchgraph.console.Backend;
 import org.branchgraph.console.Console;
 import org.branchgraph.console.Response;
@@ -42,6 +44,14 @@ import org.jspecify.annotations.Nullable;
 public final class WebServer implements AutoCloseable {
   private static final int CONNECTIONS_MAX = 256;
   private static final int HEADER_BYTES_MAX = 32 << 10;
+  private static final int READ_BYTES = 8 << 10;
+
+  /**
+   * More requests than one read, or one record of TLS, can hold. The next waits for the answers.
+   */
+  private static final int PIPELINED_MAX = 2048;
+
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/]*");
 
   private final Backend scrapers;
   private final Console console;
@@ -93,6 +103,7 @@ public final class WebServer implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES))
             .childHandler(new Acceptor())
             .bind(address)
             .awaitUninterruptibly();
@@ -121,7 +132,9 @@ public final class WebServer implements AutoCloseable {
               new HttpServerCodec(
                   new HttpDecoderConfig()
                       .setMaxInitialLineLength(HEADER_BYTES_MAX)
-                      .setMaxHeaderSize(HEADER_BYTES_MAX)),
+                      .setMaxHeaderSize(HEADER_BYTES_MAX)
+                      .setStrictLineParsing(false),
+                  PIPELINED_MAX),
               new HttpServerExpectContinueHandler(),
               new HttpServerKeepAliveHandler(),
               new WebConnection(channel, lobby, WebServer.this::answer));
@@ -129,7 +142,7 @@ public final class WebServer implements AutoCloseable {
   }
 
   private Response answer(HttpRequest request, InputStream body) throws IOException {
-    String path = new QueryStringDecoder(request.uri()).rawPath();
+    String path = new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("")).rawPath();
     String token = Bearer.token(request.headers().get(HttpHeaderNames.AUTHORIZATION));
     if (path.startsWith("/health")) {
       return ready.getAsBoolean()

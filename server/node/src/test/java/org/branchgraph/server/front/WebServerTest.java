@@ -78,6 +78,18 @@ class WebServerTest {
   }
 
   @Test
+  void answersAWholeUrlAndLinesWithoutCarriageReturns() throws IOException {
+    assertThat(ask(HEALTH.replace("/health", "http://node-0:7402/health"))).endsWith("serving\n");
+    assertThat(ask(HEALTH.replace("\r", ""))).endsWith("serving\n");
+  }
+
+  @Test
+  void answersEveryRequestOfALongPipeline() throws IOException {
+    String answers = ask("GET /health HTTP/1.1\r\n\r\n".repeat(500) + HEALTH);
+    assertThat(answers.lines().filter("serving"::equals)).hasSize(501);
+  }
+
+  @Test
   void closesAConnectionThatSendsNoHttp() throws IOException {
     assertThat(ask("hello there\r\n\r\n")).isEmpty();
     assertThat(ask(HEALTH)).startsWith("HTTP/1.1 200");

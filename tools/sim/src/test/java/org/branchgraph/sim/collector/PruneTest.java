@@ -14,7 +14,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.PageRequest;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
@@ -227,6 +231,33 @@ class PruneTest {
               .isEqualTo(ErrorCode.EXPIRED);
           open.rollback();
           scene.awaitVersions("a", 3);
+        });
+  }
+
+  @Test
+  void forkThatIsDeletedDuringACheckStillHoldsItsForkPoint() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>a");
+          scene.main.fork("old");
+          scene.world.sleep(10 * Scene.RETENTION_MILLIS);
+          var all = SnapshotsRequest.newBuilder().addBranches("old").build();
+          Snapshot forkPoint =
+              scene
+                  .client
+                  .call(CompareGrpc.getSnapshotsMethod(), all)
+                  .getSnapshots(0)
+                  .getAncestors(0);
+
+          scene.client.deleteBranch("old");
+
+          var step = PageRequest.newBuilder().setTo(forkPoint).build();
+          assertThat(scene.client.call(CompareGrpc.getDigestMethod(), step).getEntities())
+              .isEqualTo(2);
+          scene.world.sleep(10 * Scene.RETENTION_MILLIS);
+          assertThat(
+                  ClientError.codeOf(() -> scene.client.call(CompareGrpc.getDigestMethod(), step)))
+              .isEqualTo(ErrorCode.EXPIRED);
         });
   }
 
