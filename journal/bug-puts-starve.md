@@ -10,8 +10,9 @@
 
 Many deletes starved in the same way. A leader now overlooks a new value of a prop or content that the commit removes with its entity.
 
-**Still open** if the busy entity has over 450 kB of props. They are measured against the limits, so the commit depends on all of them. A fix would tell the leader by how much they may have grown.
+They still starved if the busy entity had over 450 kB of props, which are measured against the limits, so that the commit depended on all of them. A later try now tells the leader how many bytes and props
+the limits leave (`Slack`). Newer versions are no conflict while they fit into that, unless the commit depends on their values or tidies their records away.
 
 **Cost.** Such a commit stores values that did not change. 
 
-**Tests.** `RefusalsTest.manyPutsCommitBesideAWriterOfOneOfTheirEntities`, its like for deletes, and the marked `manyPutsCommitBesideAWriterOfAnEntityWithLargeProps`.
+**Tests.** `RefusalsTest.manyPutsCommitBesideAWriterOfOneOfTheirEntities`, its likes for deletes and for large props, and `aWriterThatGetsInBetweenCannotTakeMeasuredPropsPastTheirLimit`.

@@ -5,6 +5,8 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
@@ -28,6 +30,9 @@ final class Validation {
   private final Footprint footprint;
   private final int layer;
   private final boolean mayScan;
+
+  /** By the keys of the headers. */
+  private @Nullable Map<ByteString, PropGrowth> growths;
 
   /**
    * @param mayScan if not, it throws {@link CacheMiss} where the rows in memory cannot tell
@@ -53,12 +58,29 @@ final class Validation {
     }
   }
 
-  /** A delete depends on which props and content there are, and not on their values. */
+  /**
+   * A delete depends on which props and content there are, and a measurement on their sizes.
+   * Neither depends on their values.
+   */
   private boolean matters(PageCursor newer, Reads reads) {
-    return !reads.getOfEdits()
-        || (newer.part() != Part.PROP && newer.part() != Part.CONTENT)
-        || !removes(newer.key())
-        || !removes(Keys.header(Keys.entity(newer.key())));
+    if (!reads.getOfEdits() || (newer.part() != Part.PROP && newer.part() != Part.CONTENT)) {
+      return true;
+    }
+    ByteString header = Keys.header(Keys.entity(newer.key()));
+    PropGrowth growth = newer.part() == Part.PROP ? growths().get(header) : null;
+    return growth == null ? !removes(newer.key()) || !removes(header) : !growth.admits(newer);
+  }
+
+  private Map<ByteString, PropGrowth> growths() {
+    if (growths == null) {
+      growths = new HashMap<>();
+      for (Check check : request.getChecksList()) {
+        if (check.hasSlack()) {
+          growths.put(check.getKey(), new PropGrowth(check.getSlack()));
+        }
+      }
+    }
+    return growths;
   }
 
   private boolean removes(ByteString key) {

@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Messages;
@@ -11,6 +12,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Slack;
 import org.branchgraph.core.view.SpanReader;
 
 /**
@@ -78,7 +80,13 @@ final class Checks {
       work.step(0);
     }
     if (!large.isEmpty()) {
-      plan.measure(large);
+      Map<String, Slack> slacks = plan.measure(large);
+      for (int i = 0; i < checked.size(); i++) {
+        Slack slack = slacks.get(checked.get(i).id);
+        if (slack != null) {
+          request.setChecks(i, request.getChecks(i).toBuilder().setSlack(slack));
+        }
+      }
     }
   }
 }

@@ -7,7 +7,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
 
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ import org.branchgraph.api.Prop;
 import org.branchgraph.api.SetProps;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -42,7 +40,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.shard.CommitRequest;
-import org.branchgraph.core.view.SpanReader;
+import org.branchgraph.core.shard.Slack;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +75,6 @@ final class Plan {
 
   private static final int DELETE_BYTES_PER_STEP = 512;
   private static final int STEPS_AHEAD_MAX = 4096;
-  private static final int TIDIED_MAX = 10_000;
 
   private final RecordSource source;
   private final Work work;
@@ -204,40 +201,25 @@ final class Plan {
   }
 
   /**
-   * Refuses the plan if it takes any of these entities' props past the limits. Also drops the
-   * records of removed props where they hide nothing, since they would pile up.
+   * Refuses the plan if it takes any of these entities' props past the limits. Returns, by entity,
+   * how much others may write to them meanwhile, if anything.
    */
-  void measure(List<String> ids) {
+  Map<String, Slack> measure(List<String> ids) {
     if (operations != null && ids.stream().anyMatch(operations::addsTo)) {
       throw NEAR_LIMIT.because("the sums must be known to be measured");
     }
-    SpanReader reader =
-        new SpanReader(
-            Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.PROP)), source::read);
-    List<Version> tidied = new ArrayList<>(0);
-    for (String id : ids) {
-      PropsTally before = new PropsTally(0);
-      PropsTally after = new PropsTally(TIDIED_MAX - tidied.size());
-      reader.next(
-          (span, page) -> {
-            work.cover(
-                Pages.weight(List.of(page))
-                    + 2L * Weights.ENTRY * Math.min(Limits.PROPS_MAX, page.bytes()));
-            for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-              before.add(record);
-              work.step(record.value().size());
-            }
-            for (PageCursor record = PageCursor.of(writes.over(span, page));
-                record.valid();
-                record.next()) {
-              after.add(record);
-              work.step(record.value().size());
-            }
-          });
-      tidied.addAll(after.tidying());
-      Limits.checkGrowth(id, before.size(), after.size());
-    }
-    tidied.forEach(this::write);
+    Measurement measured = Measurement.of(ids, source, writes, work);
+    measured.tidied().forEach(this::write);
+    Map<String, Slack> slacks = new HashMap<>();
+    measured
+        .slacks()
+        .forEach(
+            (id, slack) -> {
+              if (propsDependedOn != null && !deleted.contains(id)) {
+                slacks.put(id, slack.addAllDependedOn(propsDependedOn.get(id)).build());
+              }
+            });
+    return slacks;
   }
 
   /** The first page of a span that the first of these steps depends on. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ShardCalls;
@@ -18,7 +19,6 @@ import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is refused only for a reason that is true, and conflicts only with what it has read. */
 class RefusalsTest {
@@ -121,9 +121,27 @@ class RefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("large props are measured against the limits, which depends on all of them")
   void manyPutsCommitBesideAWriterOfAnEntityWithLargeProps() {
     Stage.playOnce(stage -> commitBesideAnAdder(stage, "x".repeat(1 << 20), RefusalsTest::putAll));
+  }
+
+  @Test
+  void aWriterThatGetsInBetweenCannotTakeMeasuredPropsPastTheirLimit() {
+    Stage.playOnce(
+        stage -> {
+          stage.main.write(tx -> tx.set(stage.left, Map.of("a", "x".repeat(7 << 20))));
+          stage.delay(2, ShardCalls.COMMIT, stage.leftShard, 600);
+          SimTransaction slow = stage.via(2).weak();
+          slow.set(stage.left, Map.of("b", "x".repeat(5 << 20)));
+          Promise<ErrorCode> refusal = stage.world.lane().spawn(() -> codeOf(slow::commit));
+          stage.world.sleep(100);
+          // This one conflicts with its first try, so the second depends only on the sizes.
+          stage.via(0).write(tx -> tx.set(stage.left, Map.of("unit", "m")));
+          stage.world.sleep(750);
+          stage.via(0).write(tx -> tx.set(stage.left, Map.of("c", "x".repeat(5 << 20))));
+
+          assertThat(refusal.await()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        });
   }
 
   @Test
