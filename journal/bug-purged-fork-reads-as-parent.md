@@ -8,6 +8,9 @@
 
 **Fix.** The first fix missed reads of kept links, which take another path. After each request that reads, the gateway looks whether the branch's row is gone or past the horizon, and raises `Expired`.
 
-**Cost.** A look-up in memory.
+That went by the gateway's copy of the catalog. In the simulation, a node that had not heard from the catalog for five minutes read the parent, also in new and strong transactions, and had a commit to the fork acknowledged.
+A shard that forgets a layer now keeps the catalog's version of that moment. A gateway with an older copy has its commits sent back, and discards what it reads there, until it has caught up.
 
-**Tests.** `TrueSnapshotsTest.aTransactionOnAPurgedForkDoesNotReadItsParent`.
+**Cost.** A look-up in memory. A node that reaches a shard but not the catalog cannot use that shard once it has forgotten a layer.
+
+**Tests.** `TrueSnapshotsTest.aTransactionOnAPurgedForkDoesNotReadItsParent` and `aNodeThatHasNotHeardOfAPurgeNeitherReadsNorWritesTheFork`.

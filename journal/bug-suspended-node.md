@@ -8,8 +8,12 @@
 
 **Fix.** A client's batches [bear the time as it reckons it](bug-late-commit.md). If that is over a second ahead, the node doubts its clock until it has heard another node's.
 
-**Still open** for a client that first connects after the suspension, until the node hears from a peer or an older client. Nothing that the node or that client can see tells such a run from one without a suspension. Only a round trip to a majority for every weak read would, and then none could be served in a partition.
+A client that first connected after the suspension still got a false age. Nothing that it or its node can see tells such a run from one without a suspension, but one round trip for each connection does:
+the node asks the catalog's members for the time, or else those that share its shards (`TimeChecks`). If it is cut off from all, it serves the read and reports the greatest age.
 
-**Cost.** A client with the wrong time makes its node compare clocks, once in 10 s. At first there was no such limit, and a tester's pings held up everybody's weak reads (`aClientWithTheWrongTimeDoesNotHoldUpOthersWeakReads`).
+What remains is a client that was suspended together with its node, or one that stays connected and does not set `Requests.now`, and a node that asks one which was suspended with it.
+Only a round trip to a majority for every weak read would show those, and that is a strong read.
 
-**Tests.** `TrueSnapshotsTest.aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed`; the open case is `TrueSnapshotsTest.aNewClientOfASuspendedNodeIsToldTheTrueAge`.
+**Cost.** A new client of a node that is cut off is not told how old its snapshot is, only that it may be of any age. A client with the wrong time makes its node compare clocks, once in 10 s. At first there was no such limit, and a tester's pings held up everybody's weak reads (`aClientWithTheWrongTimeDoesNotHoldUpOthersWeakReads`).
+
+**Tests.** `TrueSnapshotsTest.aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed` and `aNewClientOfASuspendedNodeIsToldTheTrueAge`.

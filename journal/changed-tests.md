@@ -339,3 +339,8 @@ The other files only gain tests or helpers.
 | --- | --- | --- |
 | `RoundTripTest` | Stricter in two ways, looser in one | It now compares merges after increments of histories with garbage, and studies' merges in those: the heir must have every conflict of the original. Where mirrors take part, it allows the heir a `deleted or collected` conflict more, which [1% of fresh seeds had](bug-restored-merges-differ.md) before any change. |
 | `HoldsTest.transactionOfANodeThatWasGivenUpCannotCommit` | Restores a demand | It makes the last demand of the removed `RevivalTest.silentNodeIsPassedOver…`, of a node that is retired. |
+
+## The age that a new client is told in a partition
+
+`MirrorFreshnessTest.aNodeThatIsCutOffRefersTheClientOrTellsTheAge` demanded an age of 20 to 60 s for a client whose first transaction came after the cut. Its node cannot tell that from a
+[suspension](bug-suspended-node.md) of any length. The client now reads once before the cut, and the same demands are made of it. A client that is new must be told the greatest age.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ahead commits just above the stamp may have been made so much earlier than their stamps
  *     say
  * @param era the pages lack only commits that were stamped in this era of the clock; 0 if unknown
+ * @param forgottenIn to a reader with an older catalog, an erased layer may look empty
  * @param wholeLayer one shard holds all of the layer
  * @param retired the layer's branch has been deleted, as far as the replica knows
  * @param tookLease the reader has a lease on some entity
@@ -29,6 +30,7 @@ public record LayerPages(
     long horizon,
     long ahead,
     long era,
+    long forgottenIn,
     boolean wholeLayer,
     boolean retired,
     boolean tookLease,
@@ -36,7 +38,7 @@ public record LayerPages(
     @Nullable Contention contention) {
 
   static LayerPages turnedBack(Contention contention) {
-    return new LayerPages(List.of(), 0, 0, 0, 0, 0, 0, false, false, false, 0, contention);
+    return new LayerPages(List.of(), 0, 0, 0, 0, 0, 0, 0, false, false, false, 0, contention);
   }
 
   public static LayerPages of(LayerPagesMessage message) {
@@ -52,6 +54,7 @@ public record LayerPages(
         message.getHorizon(),
         message.getAhead(),
         message.getEra(),
+        message.getForgottenIn(),
         message.getWholeLayer(),
         message.getRetired(),
         message.getTookLease(),
@@ -73,6 +76,7 @@ public record LayerPages(
         .setHorizon(horizon)
         .setAhead(ahead)
         .setEra(era)
+        .setForgottenIn(forgottenIn)
         .setWholeLayer(wholeLayer)
         .setRetired(retired)
         .setNewest(newest)
@@ -91,6 +95,7 @@ public record LayerPages(
         Math.max(horizon, other.horizon),
         Math.max(ahead, other.ahead),
         era == other.era ? era : 0,
+        Math.max(forgottenIn, other.forgottenIn),
         false,
         retired || other.retired,
         tookLease || other.tookLease,

@@ -242,8 +242,11 @@ final class Leader {
   /** The gateway has checked the user's rights, but its copy of the catalog may be of any age. */
   private void requirePermitted(CommitRequest request) {
     replica.tokenCheck.accept(request.getToken());
-    if (request.getToken() != 0
-        && request.getPermittedIn() < state.layer(request.getLayer()).getWritersChangedIn()) {
+    long changedIn =
+        Math.max(
+            state.layer(request.getLayer()).getWritersChangedIn(),
+            state.progress().getForgottenIn());
+    if (request.getToken() != 0 && request.getPermittedIn() < changedIn) {
       throw WRONG_SHARD.because("this node has not heard who may write to the branch now");
     }
   }

@@ -327,6 +327,9 @@ final class ShardState {
           || (forgotten && layer(layer).getLife() != LayerState.Life.DROPPED)) {
         return;
       }
+      if (forgotten) {
+        next.setForgottenIn(Math.max(next.getForgottenIn(), told.getKnownIn()));
+      }
       if (forgotten
           || (state.getLife() == LayerState.Life.LIVE
               && state.getEpoch() == 0

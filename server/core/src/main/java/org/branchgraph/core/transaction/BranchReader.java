@@ -60,9 +60,13 @@ final class BranchReader {
   void requireUnerased() {
     CatalogView map = catalog.view();
     Branch row = BranchRef.of(opened).in(map);
-    if (row == null || (row.getDeletedAt() != 0 && row.getDeletedAt() < map.horizon())) {
+    if (row == null || mayBeErased(row, map)) {
       throw EXPIRED.because("the branch was deleted, and its records are gone");
     }
+  }
+
+  static boolean mayBeErased(Branch row, CatalogView map) {
+    return row.getDeletedAt() != 0 && row.getDeletedAt() < map.horizon();
   }
 
   GetRequest.Builder own(long stamp, int limit, boolean content) {

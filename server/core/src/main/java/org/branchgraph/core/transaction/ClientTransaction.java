@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Begin;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
@@ -37,6 +38,7 @@ final class ClientTransaction {
   private final Admission admission;
   private final HeapBudget heap;
   private final Caller caller;
+  private final TimeChecks.Check timeCheck;
   private @Nullable Traversals traversals;
   private final Account account;
   private @Nullable Transaction transaction;
@@ -51,6 +53,7 @@ final class ClientTransaction {
 
   private long bytes;
   private boolean endsAfterProps;
+  private boolean ageUnknown;
   private boolean busy;
   private boolean over;
 
@@ -60,12 +63,14 @@ final class ClientTransaction {
       Admission admission,
       HeapBudget heap,
       Caller caller,
+      TimeChecks.Check timeCheck,
       long beganNanos) {
     this.transactions = transactions;
     this.views = views;
     this.admission = admission;
     this.heap = heap;
     this.caller = caller;
+    this.timeCheck = timeCheck;
 
     this.beganNanos = beganNanos;
     admission.beginTransaction();
@@ -127,7 +132,8 @@ final class ClientTransaction {
       if (!request.hasCommit() && open.snapshot() != 0) {
         open.layers().requireUnerased();
       }
-      reply.setSnapshot(open.snapshot(), Ints.saturatedCast(open.snapshotAgeMillis()));
+      long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
+      reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
     } catch (RuntimeException failure) {
       over = true;
       throw failure;
@@ -156,7 +162,11 @@ final class ClientTransaction {
         (request.getLast() && request.getEditsCount() == 0)
             || !caller.role().includes(Caller.Role.WRITER);
     Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
-    transaction = transactions.begin(request.getBegin(), kind, deadline);
+    Begin begin = request.getBegin();
+    if (!begin.getStrong() && begin.getAt() == 0 && !request.hasCommit()) {
+      ageUnknown = !timeCheck.passes(begin.getFreshOnly(), deadline);
+    }
+    transaction = transactions.begin(begin, kind, deadline);
     transaction.keepOn(account);
     return transaction;
   }

@@ -115,7 +115,7 @@ final class Committer {
   private static void permit(Caller author, CatalogView map, CommitRequest.Builder whole) {
     if (author.token() != 0) {
       Branch branch = map.branch(whole.getLayer());
-      if (branch == null) {
+      if (branch == null || BranchReader.mayBeErased(branch, map)) {
         throw NoBranch.anyMore();
       }
       author.requireWriterOf(branch);

@@ -58,11 +58,13 @@ public final class Gateway {
                 new ReplicaRoom(rpc, router, heap),
                 shardWindows,
                 addWindows));
+    Referrals referrals = new Referrals(rpc, router, catalog, fallbacks);
     sessions =
         new Sessions(
             rpc.lane(),
             clock,
-            new Referrals(rpc, router, catalog, fallbacks),
+            referrals,
+            new TimeChecks(rpc, catalog, clock, referrals),
             new Resolver(catalog, views, outcomes),
             transactions,
             new StartQueue(rpc.lane(), shardWindows, addWindows),

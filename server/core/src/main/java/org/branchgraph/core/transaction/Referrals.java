@@ -110,7 +110,11 @@ final class Referrals {
     if (map.version() != othersVersion && (afresh || now - othersDueNanos >= 0)) {
       othersVersion = map.version();
       othersDueNanos = now + PERIOD_NANOS;
-      others = Replies.newBuilder().addAllNodes(nodes(map)).addAllPartners(partners(map)).build();
+      others =
+          Replies.newBuilder()
+              .addAllNodes(nodes(map))
+              .addAllPartners(clientAddresses(map, partners(map)))
+              .build();
     }
     batch.mergeFrom(others);
   }
@@ -127,16 +131,19 @@ final class Referrals {
         .toList();
   }
 
-  private List<String> partners(CatalogView map) {
+  /** Some of the nodes that share a shard with this one. */
+  List<String> partners(CatalogView map) {
     return map.shards().stream()
         .map(shard -> shard.getMembersList().stream().map(Member::getNode).toList())
         .filter(members -> members.contains(rpc.self()))
         .flatMap(List::stream)
         .filter(node -> !node.equals(rpc.self()))
         .distinct()
-        .map(map::clientAddress)
-        .filter(Objects::nonNull)
         .limit(NODES_NAMED)
         .toList();
+  }
+
+  private static List<String> clientAddresses(CatalogView map, List<String> nodes) {
+    return nodes.stream().map(map::clientAddress).filter(Objects::nonNull).toList();
   }
 }

@@ -17,6 +17,7 @@ public final class Sessions {
   private final Lane lane;
   private final Clock clock;
   private final Referrals referrals;
+  private final TimeChecks timeChecks;
   private final Resolver resolver;
   private final Transactions transactions;
   private final HeapBudget heap;
@@ -29,6 +30,7 @@ public final class Sessions {
       Lane lane,
       Clock clock,
       Referrals referrals,
+      TimeChecks timeChecks,
       Resolver resolver,
       Transactions transactions,
       StartQueue starts,
@@ -36,6 +38,7 @@ public final class Sessions {
     this.lane = lane;
     this.clock = clock;
     this.referrals = referrals;
+    this.timeChecks = timeChecks;
     this.resolver = resolver;
     this.transactions = transactions;
     this.heap = heap;
@@ -45,10 +48,11 @@ public final class Sessions {
 
   /** The consumer is called on this lane, first with an empty batch. */
   public Session open(Caller caller, Consumer<ReplyBatch> replies) {
+    TimeChecks.Check timeCheck = timeChecks.new Check();
     Supplier<ClientTransaction> begin =
         () ->
             new ClientTransaction(
-                transactions, resolver.views(), admission, heap, caller, lane.nanos());
+                transactions, resolver.views(), admission, heap, caller, timeCheck, lane.nanos());
     Session session =
         new Session(
             lane,

@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import static org.branchgraph.core.shard.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.Router.Patience.PATIENT;
 
@@ -67,7 +68,9 @@ public final class LayerReader {
     Replica replica = content ? null : router.replicaHere(shard);
     LayerPages found =
         replica == null ? null : replica.reads().get(layer, stamp, recent, spans, limit);
-    if (found != null && deadline.account().tryCover(Pages.weight(found.pages()))) {
+    if (found != null
+        && found.forgottenIn() <= router.map().version()
+        && deadline.account().tryCover(Pages.weight(found.pages()))) {
       return found;
     }
     GetRequest.Builder request =
@@ -131,6 +134,15 @@ public final class LayerReader {
   }
 
   private LayerPages spread(
+      CatalogView map, int layer, List<Span> spans, Call call, Deadline deadline) {
+    LayerPages reply = askShards(map, layer, spans, call, deadline);
+    if (reply.forgottenIn() > router.map().version()) {
+      throw WRONG_SHARD.because("this node has not heard which branches have been erased");
+    }
+    return reply;
+  }
+
+  private LayerPages askShards(
       CatalogView map, int layer, List<Span> spans, Call call, Deadline deadline) {
     int first = map.shardAt(spans.getFirst().position(layer)).getId();
     int together = 1;

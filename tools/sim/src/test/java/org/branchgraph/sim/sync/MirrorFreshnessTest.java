@@ -31,6 +31,7 @@ class MirrorFreshnessTest {
           pair.sync(100, "main");
           SimNode node = pair.target.cluster.bystander();
           SimBranch mirror = pair.target.cluster.client(node).branch("origin/main");
+          assertThat(mirror.weak().get("new0")).isNull();
           pair.world.sleep(2000);
           pair.target.cluster.isolate(List.of(node));
           syncPast(pair, node);
@@ -41,6 +42,10 @@ class MirrorFreshnessTest {
           SimTransaction tied = mirror.weak();
           assertThat(tied.get("new0")).isNull();
           assertThat(tied.snapshotAgeMillis()).isBetween(20_000L, 60_000L);
+
+          SimTransaction newcomers = pair.target.cluster.client(node).branch(mirror).weak();
+          assertThat(newcomers.get("new0")).isNull();
+          assertThat(newcomers.snapshotAgeMillis()).isEqualTo(Integer.MAX_VALUE);
         });
   }
 

@@ -9,6 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CompareGrpc;
@@ -19,12 +20,16 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot is what its stamp, its age or its time says. */
 class TrueSnapshotsTest {
@@ -103,6 +108,50 @@ class TrueSnapshotsTest {
         });
   }
 
+  @Test
+  void aNodeThatHasNotHeardOfAPurgeNeitherReadsNorWritesTheFork() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimBranch main = cluster.client().branch("main");
+          main.write(tx -> tx.create("gauge", "Gauge", Map.of("level", 0)));
+          SimBranch fork = main.fork("fork");
+          fork.write(tx -> tx.set("gauge", Map.of("level", 1)));
+          SimNode informed = cluster.leaderOf(0);
+          SimNode deaf = cluster.node(cluster.node(0) == informed ? 1 : 0);
+          SimBranch there = cluster.client(deaf).withTimeout(2000).branch(fork);
+          assertThat(there.strong().number("gauge", "level")).isEqualTo(1);
+          world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      from.equals(deaf.address()) && asksCatalog(frame) ? Tap.DROP : 0);
+          cluster.replication().hold(0, deaf.address());
+          // Its last poll is still answered.
+          world.sleep(15_000);
+          SimClient admin = cluster.client(informed);
+          purge(admin, fork);
+          world.sleep(400_000);
+          purge(admin, admin.branch("main").fork("other"));
+          world.await(
+              "the end of the burial",
+              60_000,
+              () -> informed.gateway().catalog().view().branch(fork.id()) == null);
+          assertThat(deaf.gateway().catalog().view().branch(fork.id()).getDeletedAt()).isZero();
+
+          assertThat(codeOf(() -> there.weak().get("gauge"))).isNotNull();
+          assertThat(codeOf(() -> there.strong().get("gauge"))).isNotNull();
+          assertThat(codeOf(() -> there.write(tx -> tx.set("gauge", Map.of("level", 2)))))
+              .isNotNull();
+        });
+  }
+
+  private static boolean asksCatalog(byte[] frame) {
+    return Stream.of("settle", "poll", "relay", "leader")
+        .anyMatch(call -> Frames.calls(frame, "catalog." + call));
+  }
+
   private static void purge(SimClient admin, SimBranch fork) {
     admin.deleteBranch(fork.name());
     var request = BranchName.newBuilder().setName(fork.name()).setRequestId(fork.id()).build();
@@ -116,7 +165,6 @@ class TrueSnapshotsTest {
   }
 
   @Test
-  @ExpectedToFail("neither the node nor its new client can see that time has passed")
   void aNewClientOfASuspendedNodeIsToldTheTrueAge() {
     Stage.play(stage -> readAfterSuspension(stage, false));
   }

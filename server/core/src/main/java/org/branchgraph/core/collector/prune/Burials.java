@@ -135,9 +135,15 @@ public final class Burials {
   }
 
   private void tellShards(int layer, LayerState.Life life) {
-    if (isBuried(gateway.catalog().view(), layer)) {
+    CatalogView catalog = gateway.catalog().view();
+    if (isBuried(catalog, layer)) {
       LayerState state =
-          LayerState.newBuilder().setLayer(layer).setLife(life).setEpoch(Long.MAX_VALUE).build();
+          LayerState.newBuilder()
+              .setLayer(layer)
+              .setLife(life)
+              .setEpoch(Long.MAX_VALUE)
+              .setKnownIn(catalog.version())
+              .build();
       LayerStates.tell(gateway.router(), state, gateway.lane().deadline(CALL_MILLIS));
     }
   }
