@@ -18,5 +18,6 @@ An entity that an earlier build revived on both sides has no mark, so its differ
 
 **What failed.** I first wanted to ignore all remains that are older than the base. But two sides may each get the entity back from a third branch, and then only those remains say who changed what.
 Next I took any header newer than the sweep for a new entity. A twin history showed that a side which never lost the entity may have retyped it, so the sweep must now lie in the sides' common past.
+A former link at first counted again once the new entity was collected too. `ReusedIdsModelTest` showed false conflicts and an invented link on 8 of 200 seeds. A link now counts only if it went after its source's header was written, and 400 seeds pass.
 
-**Test.** `MergeReusedIdsTest`, `MergeRebirthTest`, and two of `RestoredMergesTest`.
+**Test.** `MergeReusedIdsTest`, `ReusedIdsModelTest`, `MergeRebirthTest`, and two of `RestoredMergesTest`.

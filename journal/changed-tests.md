@@ -337,7 +337,7 @@ The other files only gain tests or helpers.
 
 | Test | Verdict | Change |
 | --- | --- | --- |
-| `RoundTripTest` | Stricter in two ways, looser in one | It now compares merges after increments of histories with garbage, and studies' merges in those: the heir must have every conflict of the original. Where mirrors take part, it allows the heir a `deleted or collected` conflict more, which [1% of fresh seeds had](bug-restored-merges-differ.md) before any change. |
+| `RoundTripTest` | Stricter in two ways, looser in one | It now compares merges after increments of histories with garbage, and studies' merges in those: the heir must have every conflict of the original, but for deletions where mirrors take part. Where mirrors take part, it allows the heir a `deleted or collected` conflict more, which [1% of fresh seeds had](bug-restored-merges-differ.md) before any change. |
 | `HoldsTest.transactionOfANodeThatWasGivenUpCannotCommit` | Restores a demand | It makes the last demand of the removed `RevivalTest.silentNodeIsPassedOver…`, of a node that is retired. |
 
 ## The age that a new client is told in a partition

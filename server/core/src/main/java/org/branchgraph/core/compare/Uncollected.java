@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -33,12 +34,11 @@ import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads views as they would be had the collector never run: {@link Remains} count as live. Those of
- * a link count only while its source is collected too. Under an id that was used again they are a
- * <em>former link</em>, which the new entity neither has nor has removed.
+ * a link count only if it went with its source as that is now. Under an id that was used again they
+ * are a <em>former link</em>, which the new entity neither has nor has removed.
  */
 public final class Uncollected {
   /**
@@ -101,26 +101,47 @@ public final class Uncollected {
   }
 
   Links uncollect(View from, View to, List<Change> links, Deadline deadline) {
-    Map<String, Version> before =
-        sourceHeaders(from, keys(links, each -> !each.remainsBefore().isEmpty()), deadline);
-    Map<String, Version> after =
-        sourceHeaders(to, keys(links, each -> !each.remainsAfter().isEmpty()), deadline);
+    Set<ByteString> before =
+        present(from, keys(links, each -> !each.remainsBefore().isEmpty()), deadline);
+    List<ByteString> collected = keys(links, each -> !each.remainsAfter().isEmpty());
+    Set<ByteString> after = present(to, collected, deadline);
+    Set<ByteString> sources =
+        present(
+            to,
+            collected.stream()
+                .filter(key -> !after.contains(key))
+                .map(key -> Keys.header(Keys.entity(key)))
+                .toList(),
+            deadline);
     Links result = new Links(new ArrayList<>(links.size()), new ArrayList<>(0));
     for (Change link : links) {
       ByteString key = link.key();
       metRemains |= link.hasRemains();
       metReturn |= !link.remainsBefore().isEmpty() && link.after() != null;
-      if (link.remainsAfter().isEmpty() || !sourceHeader(after, key).hasValue()) {
+      if (link.remainsAfter().isEmpty()
+          || after.contains(key)
+          || !sources.contains(Keys.header(Keys.entity(key)))) {
         result.changes.add(
             new Change(
                 key,
-                value(key, link.before(), link.remainsBefore(), before),
-                value(key, link.after(), link.remainsAfter(), after)));
+                before.contains(key) ? Remains.value(link.remainsBefore()) : link.before(),
+                after.contains(key) ? Remains.value(link.remainsAfter()) : link.after()));
       } else if (link.before() == null && link.remainsBefore().isEmpty()) {
         result.former.add(Records.of(key, Remains.value(link.remainsAfter())));
       }
     }
     return result;
+  }
+
+  private Set<ByteString> present(View view, List<ByteString> keys, Deadline deadline) {
+    if (keys.isEmpty()) {
+      return Set.of();
+    }
+    List<Span> spans = keys.stream().distinct().map(Spans::of).toList();
+    return Lookups.toEnds(spans, some -> read(view, some, 0, false, deadline)).stream()
+        .flatMap(List::stream)
+        .map(Version::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** The content that the remains name, from the nearest layer that has it; else nothing. */
@@ -140,20 +161,6 @@ public final class Uncollected {
 
   private static List<ByteString> keys(List<Change> links, Predicate<Change> which) {
     return links.stream().filter(which).map(Change::key).toList();
-  }
-
-  private static @Nullable ByteString value(
-      ByteString link,
-      @Nullable ByteString live,
-      ByteString remains,
-      Map<String, Version> headers) {
-    return remains.isEmpty() || !Remains.areIn(sourceHeader(headers, link))
-        ? live
-        : Remains.value(remains);
-  }
-
-  private static Version sourceHeader(Map<String, Version> headers, ByteString link) {
-    return headers.getOrDefault(Keys.link(link).getSource(), Version.getDefaultInstance());
   }
 
   private Map<String, Version> sourceHeaders(View view, List<ByteString> links, Deadline deadline) {
@@ -199,11 +206,13 @@ public final class Uncollected {
       Map<String, Version> sourceHeaders) {
     boolean counts(Version remains) {
       ByteString key = remains.getKey();
-      return isOfBody(remains)
-          ? !ignored.contains(key)
-              && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))
-              && !Rebirth.isFormerHeader(key)
-          : Remains.areIn(sourceHeader(sourceHeaders, key));
+      if (!isOfBody(remains)) {
+        Version source = requireNonNull(sourceHeaders.get(Keys.link(key).getSource()));
+        return Remains.areIn(source) && Remains.writtenAt(source) < remains.getStamp();
+      }
+      return !ignored.contains(key)
+          && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))
+          && !Rebirth.isFormerHeader(key);
     }
 
     Version uncollected(Version record) {

@@ -147,10 +147,11 @@ public final class InheritedRead {
 
   /** The first miss widens the span, and all layers are then asked for the wider one. */
   private boolean takeFromCache(int depth, int index) {
-    if (cache == null) {
+    Layer layer = layers.get(depth);
+    // What is cached for a time before a layer's birth is of an earlier branch with its id.
+    if (cache == null || layer.isUnborn()) {
       return false;
     }
-    Layer layer = layers.get(depth);
     Span span = spans[index];
     if (cachedBytes >= CACHED_BYTES_MAX && index > 0) {
       spans[index] = wanted.get(index);

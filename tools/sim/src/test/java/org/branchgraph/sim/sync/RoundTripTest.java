@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import static java.util.Collections.disjoint;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,12 +28,14 @@ import org.junit.jupiter.api.Test;
 
 /** Two clusters work, sync and back up at random. Each chain restores to what its cluster was. */
 class RoundTripTest {
+  private static final String UNSURE = "deleted or collected";
+
   /** What a merge would do, or else why it is refused. */
   private record Trial(MergeResult result, String refusal) {
-    /** The conflicts, without the values that they show. */
-    Set<String> disputes(boolean withUnexplained) {
+    /** The conflicts but those in which a side is as named, without the values that they show. */
+    Set<String> disputes(String... without) {
       return result.getConflictsList().stream()
-          .filter(each -> withUnexplained || !each.getSource().equals("deleted or collected"))
+          .filter(each -> disjoint(List.of(without), List.of(each.getSource(), each.getTarget())))
           .map(each -> String.join(" ", each.getKind(), each.getId(), each.getName()))
           .collect(Collectors.toSet());
     }
@@ -144,7 +147,8 @@ class RoundTripTest {
   }
 
   /**
-   * The heir may be more wary than the original, and never less.
+   * The heir may be more wary than the original. It may be less so only where the original has
+   * pruned what a mirror still has, and takes that for a deletion.
    *
    * @param withMirrors a base may then be one that only retention or a mirror holds. The heir says
    *     that it lacks it, or that it cannot tell who has removed an entity since
@@ -165,10 +169,12 @@ class RoundTripTest {
           }
           assertThat(restored.refusal()).as(merge).isEmpty();
           if (oldRemains) {
-            assertThat(restored.disputes(true)).as(merge).containsAll(original.disputes(false));
-          } else if (withMirrors && !restored.disputes(true).equals(restored.disputes(false))) {
-            assertThat(restored.disputes(true)).as(merge).containsAll(original.disputes(true));
-            assertThat(original.disputes(true)).as(merge).containsAll(restored.disputes(false));
+            assertThat(restored.disputes())
+                .as(merge)
+                .containsAll(original.disputes(UNSURE, withMirrors ? "deleted" : UNSURE));
+          } else if (withMirrors && !restored.disputes().equals(restored.disputes(UNSURE))) {
+            assertThat(restored.disputes()).as(merge).containsAll(original.disputes());
+            assertThat(original.disputes()).as(merge).containsAll(restored.disputes(UNSURE));
           } else {
             assertThat(restored).as(merge).isEqualTo(original);
           }
