@@ -27,6 +27,12 @@ class TortureTest {
   }
 
   @Test
+  void aDiskFaultThatMeetsAnotherCostsNoCommit() {
+    JsonNode counts = torture("mixed", "--seconds=20", "--faults=disk-and-more", "--no-partner");
+    assertThat(counts.get("faults").asInt()).isPositive();
+  }
+
+  @Test
   void revivedGarbageSurvivesAndTheRestGoes() {
     JsonNode counts = torture("collector", "--seconds=10", "--scale=0.02", "--faults=kill");
     assertThat(counts.get("groups_collected").asInt()).isPositive();

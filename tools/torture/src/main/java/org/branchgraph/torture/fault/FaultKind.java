@@ -22,11 +22,15 @@ public enum FaultKind {
   PARTIAL,
   SPLIT,
   MOVE,
-  KILL_IN_MOVE;
+  KILL_IN_MOVE,
+  DISK_AND_MORE;
 
   /** Whether it takes a majority off the network. A frozen node is still on it. */
   boolean disconnects() {
-    return this == UNSEEN_OLD_DISK || this == LOST_WRITE || this == KILL_ALL;
+    return this == UNSEEN_OLD_DISK
+        || this == LOST_WRITE
+        || this == KILL_ALL
+        || this == DISK_AND_MORE;
   }
 
   /** Whether it cuts one node off from all the others. */

@@ -36,7 +36,7 @@ import org.branchgraph.torture.check.Event.Surprise;
 import org.branchgraph.torture.check.History;
 
 /**
- * Injects one fault at a time, and waits until the cluster has recovered from it. It plays the part
+ * Injects a fault, or a pair of them, and waits until the cluster has recovered. It plays the part
  * of a service manager, which starts a process again, and of no other operator.
  */
 public final class Nemesis {
@@ -135,8 +135,12 @@ public final class Nemesis {
             case PARTITION -> cut(node, othersThan(node), true);
             case ONE_WAY -> cut(node, othersThan(node), false);
             case PARTIAL -> cut(node, List.of(any(othersThan(node))), true);
-            case SPLIT -> split();
+            case SPLIT -> {
+              current = kind.toString();
+              split();
+            }
             case MOVE -> move();
+            case DISK_AND_MORE -> harmDiskAndMore(node);
           }
         });
   }
@@ -243,10 +247,63 @@ public final class Nemesis {
   }
 
   private void corrupt(LocalNode node) {
+    startCorrupted(node);
+    recoverAndCheck();
+  }
+
+  private void startCorrupted(LocalNode node) {
     node.kill();
     current += ", " + Disks.corrupt(node, random);
     mayStop.add(node);
     node.start();
+  }
+
+  /** The second fault strikes before the cluster has recovered from the disk's. */
+  private void harmDiskAndMore(LocalNode node) {
+    LocalNode other = any(othersThan(node));
+    strikeOneOf(
+        List.of(
+            Map.entry("wipe", () -> wipe(node)),
+            Map.entry("old-disk", () -> rollBack(node)),
+            Map.entry("corrupt", () -> startCorrupted(node)),
+            Map.entry("full-disk", () -> fillDisk(node))));
+    Tasks.sleep(Duration.ofMillis(random.nextInt(5_000)));
+    List<Map.Entry<String, Runnable>> more =
+        new ArrayList<>(
+            List.of(
+                Map.entry("kill it again", () -> killFor(node, hold())),
+                Map.entry("kill " + other, () -> killFor(other, hold())),
+                Map.entry("pause " + other, () -> pause(List.of(other))),
+                Map.entry("kill all", this::restartAll),
+                Map.entry("split", this::split)));
+    if (firewall.obstacle().isEmpty()) {
+      more.add(Map.entry("cut from " + other, () -> cutFor(node, other, LONG_HOLD)));
+    }
+    strikeOneOf(more);
+    recoverAndCheck();
+  }
+
+  private void strikeOneOf(List<Map.Entry<String, Runnable>> faults) {
+    Map.Entry<String, Runnable> fault = any(faults);
+    current += ", " + fault.getKey();
+    fault.getValue().run();
+  }
+
+  private void restartAll() {
+    Tasks.forEach(cluster.nodes(), cluster.nodes().size(), LocalNode::kill);
+    cluster.nodes().forEach(LocalNode::start);
+  }
+
+  private void cutFor(LocalNode one, LocalNode other, Duration time) {
+    firewall.cut(List.of(new Firewall.Cut(one, other), new Firewall.Cut(other, one)));
+    try {
+      Tasks.sleep(time);
+    } finally {
+      firewall.heal();
+    }
+  }
+
+  private void recoverAndCheck() {
     recover();
     // Damage that nobody has read would meet the next fault, and two disks of three would be lost.
     ask(() -> Mirrors.inspector(database).check(List.of("*")));
@@ -321,7 +378,7 @@ public final class Nemesis {
 
   private void split() {
     ShardStatus shard = busyShard();
-    current = "split shard " + shard.getId();
+    current += " shard " + shard.getId();
     ask(
         () ->
             database.call(
