@@ -23,3 +23,10 @@ These still fail on those seeds. No answer is wrong in any of them.
 | `RestTest.aFrozenLeaderIsReplacedAsSoonAsAnAwakeOne` | 1067017, and 8 of seeds 1 to 600 | The followers' timers are a tick or two apart, so the vote is split (1067017) or the first pre-vote is refused (54). The test's 1,050 ms leave no room for a second try. The longest of the 600 took 1,122 ms. |
 | `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | 1068002 | Nothing was split. The lead moved at about the time of the test's 50 look-ups, which seem to have counted both leaders. |
 | The same | 1068003 | A hot branch on six nodes was not split within 45 s. Not traced. |
+
+Both were traced later, on other seeds.
+
+- **`RestTest`**, 8 of seeds 1 to 500. In the five that were traced the first pre-vote is refused, and in the two traced further the other follower had missed a tick as it woke. The default `Lane.onMultipleOf`
+  rounds a negative clock towards zero, so its timer fires up to 1 ms early. Only the simulation has such clocks, and real lanes do not use that method. With `Math.floorDiv` there and in `Driver.tickBetween`,
+  seeds 1 to 150 pass, of which five failed before. That is not applied: it changes how every seed plays, and there was no time to run them all. A split vote stays possible.
+- **`StewardTest`**, 1 of 112 seeds from 1068000 (1068083). The other nodes' lanes were all over half busy, so none had room for half of the shard, and the steward rightly split nothing. The test assumes such room.

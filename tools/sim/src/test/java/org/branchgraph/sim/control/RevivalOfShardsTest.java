@@ -289,6 +289,36 @@ class RevivalOfShardsTest {
         });
   }
 
+  @Test
+  void oneLostNodeReturnsOnItsOldFolderAndTheOtherOnAnEmptyOne() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          world.sleep(2000);
+          cluster.node(2).crash();
+          world.sleep(world.random().nextLong(40_000));
+          cluster.node(1).crash();
+          world.sleep(5000 + world.random().nextLong(40_000));
+          revive(cluster, new SimNode[] {cluster.node(0)}, cluster.nodes().subList(1, 3), true);
+          world.sleep(world.random().nextLong(8000));
+
+          cluster.node(2).wipe();
+          for (SimNode node : cluster.nodes().subList(1, 3)) {
+            world.start(
+                () -> {
+                  world.sleep(world.random().nextLong(8000));
+                  node.start();
+                });
+          }
+          world.sleep(10_000);
+
+          Checks.awaitSettled(
+              cluster,
+              status -> status.getShardsList().stream().allMatch(s -> s.getReplicasCount() == 3));
+        });
+  }
+
   private static SimCluster revivedOnFirstNode(World world) {
     SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
     List<SimNode> lost = cluster.nodes().subList(1, 3);
