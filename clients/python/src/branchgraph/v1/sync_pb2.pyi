@@ -137,7 +137,14 @@ class ListPartnersRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ["branches", "complete", "globs", "lost_stamps", "since", "stamp"]
+    __slots__ = ["all_listed_at", "branches", "complete", "globs", "lost_stamps", "since", "stamp"]
+    class AllListedAtEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class Base(_message.Message):
         __slots__ = ["merged_at", "source", "stamp"]
         MERGED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -188,19 +195,21 @@ class Manifest(_message.Message):
         stamp: int
         tagger: str
         def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ..., tagger: _Optional[str] = ...) -> None: ...
+    ALL_LISTED_AT_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     GLOBS_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    all_listed_at: _containers.ScalarMap[int, int]
     branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
     complete: bool
     globs: _containers.RepeatedScalarFieldContainer[str]
     lost_stamps: _containers.ScalarMap[int, int]
     since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ["name"]
@@ -270,7 +279,14 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "branch", "descent", "direct", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "predecessors", "stops"]
+    __slots__ = ["base", "base_stamp", "branch", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "predecessors", "stops"]
+    class GivenUpEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -290,6 +306,7 @@ class Run(_message.Message):
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     DESCENT_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
+    GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
     IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
@@ -303,6 +320,7 @@ class Run(_message.Message):
     branch: SourceBranch
     descent: Descent
     direct: bool
+    given_up: _containers.ScalarMap[int, int]
     imports_kept_from: int
     inherited_until: _containers.ScalarMap[int, int]
     lost_stamps: _containers.ScalarMap[int, int]
@@ -311,7 +329,7 @@ class Run(_message.Message):
     of_backup: bool
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]

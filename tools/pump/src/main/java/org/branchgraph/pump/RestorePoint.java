@@ -23,6 +23,8 @@ final class RestorePoint {
 
   private final Map<String, Goal> goals = new TreeMap<>();
 
+  private final Map<Long, Long> allListedAt = new TreeMap<>();
+
   private RestorePoint() {}
 
   /** One manifest for them all. Named runs stand in where files have none, as exports do. */
@@ -55,7 +57,7 @@ final class RestorePoint {
     Set<Long> given = manifests.stream().map(Manifest::getStamp).collect(Collectors.toSet());
     long lastOfAll =
         manifests.stream()
-            .filter(backup -> backup.getGlobsList().contains("*"))
+            .filter(RestorePoint::hasAll)
             .mapToLong(Manifest::getStamp)
             .reduce(0, Math::max);
     return manifests.stream()
@@ -66,6 +68,10 @@ final class RestorePoint {
         .toList();
   }
 
+  private static boolean hasAll(Manifest backup) {
+    return backup.getGlobsList().contains("*") && backup.getBranchesCount() > 0;
+  }
+
   private static Manifest implied(Run run) {
     long stamp = RunChains.end(run);
     Entry.Builder entry =
@@ -74,6 +80,9 @@ final class RestorePoint {
   }
 
   private void add(Manifest backup, boolean given) {
+    if (hasAll(backup)) {
+      allListedAt.put(backup.getBranches(0).getBranch().getCluster(), backup.getStamp());
+    }
     for (String pattern : backup.getGlobsList()) {
       Glob glob = new Glob(pattern);
       goals
@@ -125,7 +134,7 @@ final class RestorePoint {
       }
     }
     entries.values().forEach(merged::addBranches);
-    return merged.build();
+    return merged.putAllAllListedAt(allListedAt).build();
   }
 
   /** A later backup's forks may stand on merges that the branch, as it is restored, lacks. */

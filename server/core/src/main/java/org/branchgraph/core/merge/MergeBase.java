@@ -19,6 +19,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.merge.Ancestry.Stretch;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.sync.LostCopies;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
@@ -77,7 +78,38 @@ final class MergeBase {
             other -> !other.equals(holder) && isHeldInEffect(other, view(holder), its));
       }
     }
-    return candidates.stream().map(this::view).toList();
+    return candidates.stream().map(base -> shared(base, offered, held)).toList();
+  }
+
+  /**
+   * A side that comes from a lost history has only so much in common with one that does not as the
+   * surviving branch shows at that stamp. The rest are its own changes.
+   */
+  private View shared(
+      GlobalSnapshot base, Map<GlobalBranch, Long> offered, Map<GlobalBranch, Long> held) {
+    View view = view(base);
+    GlobalBranch branch = GlobalBranch.of(base);
+    long later = Math.max(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L));
+    boolean survives =
+        Stream.of(source, target)
+            .anyMatch(side -> Delta.layerOf(side, descents.localId(base)) != null);
+    if (!isLost(view) || (!survives && stored.views(branch.at(later)).anyMatch(this::isLost))) {
+      return view;
+    }
+    return stored
+        .views(base)
+        .filter(each -> !isLost(each))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                EXPIRED.because(
+                    ("only one side has what %s may have lost in a revival or a return to a cold"
+                            + " copy; merge it on that branch's own cluster first, within retention")
+                        .formatted(stored.describe(base))));
+  }
+
+  private boolean isLost(View view) {
+    return LostCopies.include(catalog, view.top());
   }
 
   private void addCommon(Map<GlobalBranch, Long> one, Map<GlobalBranch, Long> other) {

@@ -67,6 +67,10 @@ final class Bookings {
     if (verdict instanceof Verdict.Clash(String reason)) {
       throw INVALID_ARGUMENT.because(reason);
     }
+    arrival
+        .mirror()
+        .map(holder -> Copies.at(update, holder.getId()))
+        .ifPresent(mirror -> LostCopies.note(update, mirror, arrival.run()));
     boolean free =
         verdict instanceof Verdict.Extend(Copies.Held held) && held.copy().getWriter().isEmpty();
     boolean placed = !arrival.isPlaced() && place(arrival, verdict, whole && free);
@@ -244,7 +248,7 @@ final class Bookings {
       boolean older =
           mirror != null
               && mirror.yieldsTo(copy.getSource(), copy.getPredecessorsList())
-              && !mirror.isPast(copy.getInheritedUntilMap())
+              && !mirror.isPast(copy.getSource(), copy.getInheritedUntilMap())
               && mirror.isBefore(copy.getSource(), last, copy.getMirroredAt());
       if (holder != null && !older) {
         copy.clearOwedTo();
@@ -255,11 +259,11 @@ final class Bookings {
         if (mirror != null) {
           caller.requireAdmittedBy(mirror.branch());
           branch.clearWriters().addAllWriters(mirror.branch().getWritersList());
-          Copies.put(update, mirror.layer(), mirror.copy().toBuilder().setReplaced(true));
-          Copies.delete(update, mirror.layer(), now);
         }
-        branch.setName(copy.getOwedTo());
-        copy.clearOwedTo();
+        if (mirror == null || new Replacement(update, mirror).frees(branch, copy, now)) {
+          branch.setName(copy.getOwedTo());
+          copy.clearOwedTo();
+        }
       }
     }
     update.put(branch);

@@ -52,13 +52,15 @@ final class Copies {
     }
 
     /** Whether it has commits that a cluster which was restored from its source lacks. */
-    boolean isPast(Map<Long, Long> inheritedUntil) {
-      return last() > inheritedUntil.getOrDefault(copy.getSource().getCluster(), Long.MAX_VALUE);
+    boolean isPast(SourceBranch source, Map<Long, Long> inheritedUntil) {
+      // A cluster may have restored the branch from its own backup.
+      return !copy.getSource().equals(source)
+          && last() > inheritedUntil.getOrDefault(copy.getSource().getCluster(), Long.MAX_VALUE);
     }
 
     /** Whether it may have commits that the run's source has lost. */
     boolean isAheadOf(Run run) {
-      return isPast(run.getInheritedUntilMap())
+      return isPast(run.getBranch(), run.getInheritedUntilMap())
           || (isFrom(run.getBranch().getCluster())
               && LostCommits.isIn(run.getLostStampsMap(), last()));
     }

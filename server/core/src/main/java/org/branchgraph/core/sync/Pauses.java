@@ -29,7 +29,7 @@ final class Pauses {
   private final CatalogView catalog;
   private final NavigableMap<Long, Long> pauses = new TreeMap<>();
 
-  private Pauses(CatalogView catalog) {
+  Pauses(CatalogView catalog) {
     this.catalog = catalog;
     catalog
         .rows(TABLE, "")
@@ -72,11 +72,16 @@ final class Pauses {
     return later;
   }
 
-  /** The stamps of backups that a later one must not be mixed with. */
-  Map<Long, Long> ofLostBackups() {
-    // Earlier releases kept no record, so the first pause may have their backups in it.
+  /** The newest of {@link #givenUp}, for a run. */
+  Map<Long, Long> lastGivenUp() {
+    return newest(givenUp(), TOLD_IN_RUNS);
+  }
+
+  /** The stamps at which a sync, export or backup can only be of a lost history. */
+  NavigableMap<Long, Long> givenUp() {
+    // Earlier releases kept no record, so the first pause may have their plans in it.
     long recordedAfter = Figure.REMAINS_SINCE.in(catalog);
-    Map<Long, Long> certain = new TreeMap<>();
+    NavigableMap<Long, Long> certain = new TreeMap<>();
     pauses.forEach(
         (from, to) -> {
           if (recordedAfter != 0 && to > recordedAfter) {
@@ -87,18 +92,23 @@ final class Pauses {
   }
 
   /** So many pauses, of which the oldest then stands for all the time before it. */
-  private Map<Long, Long> doubted(int most) {
-    NavigableMap<Long, Long> ranges = new TreeMap<>();
-    pauses.descendingMap().entrySet().stream()
-        .limit(most)
-        .forEach(pause -> ranges.put(pause.getKey(), pause.getValue()));
+  private NavigableMap<Long, Long> doubted(int most) {
+    NavigableMap<Long, Long> ranges = newest(pauses, most);
     if (ranges.size() == most) {
       ranges.put(0L, ranges.pollFirstEntry().getValue());
     }
     return ranges;
   }
 
-  private Map<Long, Long> withRevivals(Map<Long, Long> ranges) {
+  private static NavigableMap<Long, Long> newest(NavigableMap<Long, Long> all, int most) {
+    NavigableMap<Long, Long> ranges = new TreeMap<>();
+    all.descendingMap().entrySet().stream()
+        .limit(most)
+        .forEach(range -> ranges.put(range.getKey(), range.getValue()));
+    return ranges;
+  }
+
+  private NavigableMap<Long, Long> withRevivals(NavigableMap<Long, Long> ranges) {
     LostCommits.ranges(catalog).forEach((from, to) -> ranges.merge(from, to, Math::max));
     return ranges;
   }

@@ -195,13 +195,17 @@ final class Planner {
   private List<SyncPlan.Wave> plan(boolean direct) {
     List<Subject> forksFirst = new ArrayList<>(subjects.values());
     forksFirst.sort(Comparator.comparingInt(subject -> -depths.of(subject.branch)));
+    Map<Long, Long> givenUp = pauses.lastGivenUp();
     for (Subject subject : forksFirst) {
       if (subject.goal > subject.mirrored) {
         subject.stops.add(subject.goal);
       }
       if (!subject.stops.isEmpty()) {
         Run.Builder run = run(subject).setDirect(direct);
-        if (!direct && !takeOver && subject.goal != 0 && !subject.branch.getMirror()) {
+        boolean ownGoal = subject.goal != 0 && !subject.branch.getMirror();
+        if (ownGoal && takeOver) {
+          run.putAllGivenUp(givenUp);
+        } else if (ownGoal && !direct) {
           // Files tell the source nothing of the mirror, so the partner has to judge.
           run.putAllLostStamps(pauses.doubtedAfter(start(subject)));
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.api.Descent;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -21,7 +22,11 @@ final class Predecessors {
   private Predecessors() {}
 
   static List<Long> of(CatalogView catalog) {
-    return catalog.rows(CLUSTERS, "").values().stream().map(Int64Value::getValue).toList();
+    long self = Runs.cluster(catalog);
+    return catalog.rows(CLUSTERS, "").values().stream()
+        .map(Int64Value::getValue)
+        .filter(cluster -> cluster != self)
+        .toList();
   }
 
   /**
@@ -33,24 +38,26 @@ final class Predecessors {
       Int64Value stamp = catalog.get(STAMPS, Long.toHexString(cluster));
       stamps.put(cluster, stamp == null ? 0 : stamp.getValue());
     }
-    // A branch may come from an older backup than the others.
+    // A branch that was restored has a stamp of its own, also if this cluster made the backup.
     List<Descent.Segment> own = new Descents(catalog).of(branch).getOwnList();
     for (int i = 1; i < own.size(); i++) {
-      stamps.replace(own.get(i - 1).getCluster(), own.get(i).getAfter());
+      stamps.put(own.get(i - 1).getCluster(), own.get(i).getAfter());
     }
     return stamps;
   }
 
-  /** Records where the copies of a restore came from. */
-  static void succeed(Catalog.Update update, Collection<Copies.Held> copies) {
+  /**
+   * Records where the copies of a restore came from. Of a name that was not restored, only a backup
+   * of all branches shows that nothing was lost.
+   */
+  static void succeed(
+      Catalog.Update update, Collection<Copies.Held> copies, List<Manifest> manifests) {
     Map<Long, Long> stamps = new TreeMap<>();
     for (Copies.Held held : copies) {
-      Copy copy = held.copy();
-      stamps.merge(copy.getSource().getCluster(), held.isHidden() ? 0 : held.last(), Math::max);
-      for (long older : copy.getPredecessorsList()) {
-        stamps.merge(older, copy.getInheritedUntilOrDefault(older, 0), Math::max);
-      }
+      stamps.put(held.copy().getSource().getCluster(), 0L);
+      held.copy().getPredecessorsList().forEach(older -> stamps.put(older, 0L));
     }
+    manifests.forEach(manifest -> manifest.getAllListedAtMap().forEach(stamps::replace));
     stamps.forEach(
         (cluster, stamp) -> {
           update.put(CLUSTERS, Long.toHexString(cluster), Int64Value.of(cluster));

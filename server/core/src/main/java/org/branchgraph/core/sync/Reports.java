@@ -34,7 +34,10 @@ final class Reports {
       holdings
           .addBranchesBuilder()
           .setBranch(held.copy().getSource())
-          .setName(held.isHidden() ? "" : held.branch().getName().substring(origin.length() + 1))
+          .setName(
+              held.isHidden() || held.copy().getReplaced()
+                  ? ""
+                  : held.branch().getName().substring(origin.length() + 1))
           .addAllPublished(Lists.transform(held.branch().getPublishedList(), Published::getStamp));
     }
     for (Arrival arrival : Arrival.under(catalog, origin + "/")) {

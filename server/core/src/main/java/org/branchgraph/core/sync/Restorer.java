@@ -150,7 +150,7 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
             .setSnapshot(Snapshots.of(copy.layer(), settledAt));
       }
     }
-    Predecessors.succeed(update, copies);
+    Predecessors.succeed(update, copies, manifests);
     backup.pinBases(update);
     discardOtherAttempts(update, now);
     if (!manifests.stream().anyMatch(Manifest::getComplete)) {

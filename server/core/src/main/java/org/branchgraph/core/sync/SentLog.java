@@ -108,6 +108,12 @@ final class SentLog {
         || LostCommits.mayBeIn(catalog, stamp);
   }
 
+  /** As {@link #denies}, also for a stamp that has left the record. */
+  boolean disowns(long stamp, Pauses pauses) {
+    return denies(stamp)
+        || (!stops.get().contains(stamp) && LostCommits.isIn(pauses.givenUp(), stamp));
+  }
+
   private static String key(long stamp) {
     return HexFormat.of().toHexDigits(stamp);
   }

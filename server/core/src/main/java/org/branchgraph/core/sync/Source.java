@@ -131,7 +131,7 @@ final class Source {
     Pauses pauses = Pauses.endedBy(update, stamp, era);
     if (request.getBackup()) {
       planBackup(update, retained, request, mirrored, plan);
-      plan.getManifestBuilder().putAllLostStamps(pauses.ofLostBackups());
+      plan.getManifestBuilder().putAllLostStamps(pauses.givenUp());
     } else {
       Planner planner = new Planner(catalog, retained, pauses, goals, request.getTakeOver());
       plan.addAllWaves(

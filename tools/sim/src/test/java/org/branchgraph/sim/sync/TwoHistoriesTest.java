@@ -344,7 +344,7 @@ class TwoHistoriesTest {
   }
 
   /** Commits to `main` behind one replica's back; returns what revives its shard from that one. */
-  private static Runnable commitThatARevivalLoses(Pair pair) {
+  static Runnable commitThatARevivalLoses(Pair pair) {
     Site home = pair.source;
     int shard = home.cluster.shardOf(home.branch("main"), "root").getId();
     List<SimNode> lost = new ArrayList<>(home.cluster.nodes());
@@ -474,7 +474,7 @@ class TwoHistoriesTest {
   }
 
   /** Returns what puts the copy back, and starts the cluster on a right clock. */
-  private static Runnable coldCopy(Site site) {
+  static Runnable coldCopy(Site site) {
     SimNode node = site.cluster.node(0);
     node.crash();
     Runnable putBack = node.host().backUp();
