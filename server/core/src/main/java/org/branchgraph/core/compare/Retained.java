@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -26,6 +27,7 @@ public final class Retained {
   private final Supplier<Map<Integer, NavigableSet<Long>>> forkPoints;
   private final Supplier<Map<Integer, NavigableSet<Long>>> forkPointsOfDeleted;
   private final Supplier<Set<Pin>> pinsThroughForks;
+  private final Supplier<Set<Pin>> forksThroughForks;
   private final Map<Integer, Set<Long>> pins = new HashMap<>();
 
   /** Inside an update, this guards the horizon and the pins that it looks at. */
@@ -36,7 +38,14 @@ public final class Retained {
     forkPointsOfDeleted =
         Suppliers.memoize(
             () -> findForkPoints(all, heir -> heir.getDeletedAt() >= Math.max(1, all.horizon())));
-    pinsThroughForks = Suppliers.memoize(() -> findPinsThroughForks(all));
+    pinsThroughForks =
+        Suppliers.memoize(() -> findThroughForks(all, all.rows(Table.PINS, "").values().stream()));
+    forksThroughForks =
+        Suppliers.memoize(
+            () ->
+                findThroughForks(
+                    all,
+                    all.branches().map(fork -> Pins.of(fork.getParent(), fork.getForkedAt()))));
   }
 
   public boolean holds(Branch branch, long stamp) {
@@ -76,6 +85,12 @@ public final class Retained {
         || pinsThroughForks.get().contains(Pins.of(branch.getId(), stamp));
   }
 
+  /** As {@link #isPinned}, or by a deleted fork, which may come back or be a merge's base. */
+  public boolean isStored(Branch branch, long stamp) {
+    return isPinned(branch, stamp)
+        || forksThroughForks.get().contains(Pins.of(branch.getId(), stamp));
+  }
+
   Set<Long> pinned(Branch branch) {
     return Sets.union(pinsOf(branch), forkPoints(branch));
   }
@@ -93,9 +108,9 @@ public final class Retained {
   }
 
   /** Before it was forked, a branch is its parent. */
-  private static Set<Pin> findPinsThroughForks(CatalogView catalog) {
+  private static Set<Pin> findThroughForks(CatalogView catalog, Stream<Pin> holds) {
     Set<Pin> found = new HashSet<>();
-    for (Pin pin : catalog.rows(Table.PINS, "").values()) {
+    for (Pin pin : holds.toList()) {
       Branch branch = catalog.branch(pin.getBranch());
       while (branch != null && pin.getStamp() <= branch.getForkedAt()) {
         found.add(Pins.of(branch.getParent(), pin.getStamp()));

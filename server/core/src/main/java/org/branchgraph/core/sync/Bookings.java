@@ -279,7 +279,7 @@ final class Bookings {
             .findFirst()
             .orElse(now);
     return supersededAt >= update.unguarded().horizon()
-        || retained.isPinned(branch, published.getStamp());
+        || retained.isStored(branch, published.getStamp());
   }
 
   /** Gives the run up. A copy that it was extending stays marked, so the next run erases it. */

@@ -77,7 +77,7 @@ final class ManifestReader {
     List<String> lost = new ArrayList<>();
     for (Manifest.Pin pin : entryOf(copy).getPinsList()) {
       String key = copy.layer() + "/" + pin.getKey();
-      int holder = Snapshots.view(catalog, copy.branch(), pin.getStamp()).top().id();
+      int holder = ownerOf(copy.branch(), pin.getStamp());
       if (ManifestWriter.isRestorable(key)
           && copies.get(pin.getHolder()).stream()
               .anyMatch(each -> each.layer() == holder && each.has(pin.getStamp()))) {
@@ -87,6 +87,15 @@ final class ManifestReader {
       }
     }
     return lost;
+  }
+
+  /** Before it was forked, a branch is its parent, whose copy may lack the stamp. */
+  private int ownerOf(Branch branch, long stamp) {
+    Branch owner = branch;
+    while (owner.getParent() != 0 && stamp <= owner.getForkedAt()) {
+      owner = Snapshots.branch(catalog, owner.getParent());
+    }
+    return owner.getId();
   }
 
   /** A base that no copy has is left out, and a merge that needs it will be refused. */

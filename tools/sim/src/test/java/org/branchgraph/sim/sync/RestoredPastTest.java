@@ -9,9 +9,14 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
+import org.branchgraph.api.RestoreResult;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.transaction.Gateway;
@@ -25,6 +30,7 @@ import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The snapshots that a restore or a mirror must keep, and those that it must not make up. */
 class RestoredPastTest {
@@ -79,6 +85,92 @@ class RestoredPastTest {
             assertThat(site.digest("study", stamp)).isEqualTo(lab.digest("study", stamp));
           }
         });
+  }
+
+  @Test
+  void deletedForkOfAnEarlierSyncComesBackReadable() {
+    Pair.play(
+        2,
+        SimSpec.of(1).withRetention(5000),
+        pair -> {
+          Site lab = pair.target;
+          pair.source.populate("main", "r", 3);
+          Graph first = pair.source.graph("main");
+          pair.sync(0, "main");
+          long stamp = pair.partner.holdings().getBranches(0).getPublished(0);
+          pair.source.remove("main", "r0");
+          pair.sync(0, "main");
+          lab.branch("origin/main").fork("study").forkAt("trial", stamp);
+          lab.age();
+          lab.client.deleteBranch("trial");
+          pair.source.remove("main", "r1");
+          pair.sync(0, "main");
+
+          var trial = BranchName.newBuilder().setName("trial").build();
+          lab.client.call(BranchesGrpc.getUndeleteBranchMethod(), trial);
+
+          assertThat(lab.graph("trial")).isEqualTo(first);
+          assertThat(lab.restoredAs("heir").graph("trial")).isEqualTo(first);
+        });
+  }
+
+  @Test
+  void tagBelowAForkPointStopsNoRestore() {
+    restoreWithALaterBackupOfMain(
+        (heir, result) -> assertThat(heir.graph("main").live()).contains("c0"));
+  }
+
+  @Test
+  @ExpectedToFail("the fork is put on the later copy of main, which lacks the tag's stamp")
+  void tagBelowAForkPointOutlastsALaterBackupOfMain() {
+    restoreWithALaterBackupOfMain((heir, result) -> assertThat(result.getLostTagsList()).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail("main is loaded twice, and the copy that has its name knows of no deletion")
+  void deletionBeforeALaterBackupOfMainMergesWithoutConflict() {
+    Site.play(
+        1,
+        site -> {
+          site.populate("main", "r", 3);
+          site.branch("main").fork("wet");
+          site.populate("wet", "w", 1);
+          Site heir = new Site(site.world, site.cluster.spec().named("heir"));
+          restoreTwoBackups(site, () -> site.remove("main", "r2"), heir);
+
+          assertThat(new Merges(site).merge("main", "wet").getConflictsList()).isEmpty();
+          assertThat(new Merges(heir).merge("main", "wet").getConflictsList()).isEmpty();
+        });
+  }
+
+  private static void restoreWithALaterBackupOfMain(BiConsumer<Site, RestoreResult> check) {
+    Site.play(
+        1,
+        site -> {
+          long early = site.populate("main", "a", 1);
+          long calibrated = site.populate("main", "b", 1);
+          site.tag("main", "calibrated", calibrated);
+          site.branch("main").forkAt("wet", calibrated);
+          site.populate("wet", "w", 1);
+          site.tag("wet", "before", early);
+          Site heir = new Site(site.world, site.cluster.spec().named("heir"));
+          check.accept(heir, restoreTwoBackups(site, () -> site.populate("main", "c", 1), heir));
+        });
+  }
+
+  /** One of all branches, and after the change a whole one of main alone. */
+  private static RestoreResult restoreTwoBackups(Site site, Runnable change, Site heir) {
+    List<ByteString> chunks = new ArrayList<>();
+    Pump pump = new Pump(site.client.remote(), site.workers);
+    Function<String, Manifest> backUp =
+        branches ->
+            pump.backup(
+                    List.of(branches), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()))
+                .manifest();
+    Manifest all = backUp.apply("*");
+    change.run();
+    Manifest ofMain = backUp.apply("main");
+    return heir.restore(chunks, List.of(all, ofMain));
   }
 
   @Test
