@@ -31,7 +31,13 @@ final class Rebirths {
     List<Version> stored =
         source.stored(collected.stream().flatMap(id -> Rebirth.keys(id).stream()).toList());
     Iterator<List<Version>> each = Lists.partition(stored, Rebirth.KEYS).iterator();
-    collected.forEach(id -> records.put(id, Rebirth.records(id, each.next())));
+    for (String id : collected) {
+      List<Version> own = each.next();
+      // Since the first read, the remains may have been pruned, or the entity made again.
+      if (Remains.areIn(own.getFirst())) {
+        records.put(id, Rebirth.records(id, own));
+      }
+    }
   }
 
   /** The entity's {@link Rebirth#records}; none if it was not collected. */
