@@ -142,6 +142,20 @@ def test_a_prop_that_no_row_has_is_an_error(db: Database, branch: Branch) -> Non
                 read(props=["flwo"])
 
 
+def test_a_prop_that_only_other_rows_have_is_an_empty_column(db: Database, branch: Branch) -> None:
+    with branch.transaction() as tx:
+        tx.set("a", {"flood": 1.5, "level": 2.0, "depth": 3.0})
+        tx.link("b", "seeps", "a", {"km": 2})
+    assert db.table([branch], ["b"], ["flood"])["flood"].isna().tolist() == [True]
+    with branch.transaction() as tx:
+        assert tx.entities_frame(ids=["b"], props=["level"])["level"].isna().tolist() == [True]
+        branch.run(lambda other: other.set("a", {"flood": 0.0}))  # The search is no read of tx.
+        tx.set("b", {"dry": True})
+    with branch.transaction() as tx:
+        assert tx.entities_frame("Lake", ["depth"])["depth"].isna().tolist() == [True]
+        assert tx.links_frame("flows_to", ["km"])["km"].isna().tolist() == [True]
+
+
 def test_add_refuses_a_nan(branch: Branch) -> None:
     with pytest.raises(InvalidArgument, match="NaN"):
         branch.run(lambda tx: tx.add("a", {"flow": math.nan}))

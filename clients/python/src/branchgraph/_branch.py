@@ -34,6 +34,7 @@ class _Owner(Protocol):
     """What a branch needs of its database."""
 
     _inherited: InheritedFrames
+    _known_props: set[tuple[str, bool]]
 
     def branch(self, name: str) -> "Branch": ...
 
@@ -250,7 +251,14 @@ class Branch:
 
     def _transaction(self, begin: Begin, rerunnable: bool) -> Transaction:
         conversation = Conversation(self._route, begin, rerunnable)
-        return Transaction(conversation, self._database._inherited, self._database)
+        return Transaction(conversation, self._database._inherited, self)
+
+    def _has_prop(self, name: str, links: bool) -> bool:
+        """Searches in a transaction of its own: in the caller's, a scan would invite conflicts."""
+        known = self._database._known_props
+        if (name, links) not in known and self.run(lambda tx: tx._finds_prop(name, links), "weak"):
+            known.add((name, links))
+        return (name, links) in known
 
     def _begin(self, isolation: Isolation) -> Begin:
         if isolation not in ("strong", "weak"):

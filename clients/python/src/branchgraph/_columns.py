@@ -5,7 +5,7 @@ What is read and written back unchanged is stored as it was, and what cannot be 
 
 import datetime
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,8 @@ from branchgraph._errors import InvalidArgument
 
 # Some of a prop's values, all of one kind: their rows, and an array of them.
 Run = tuple[Any, Any]
+# Whether a prop that none of the rows has may be asked for.
+Exists = Callable[[str], bool]
 
 _DTYPES = {bool: "?", int: "<i8", float: "<f8"}
 _EXACT_INTEGER_MAX = 2**53
@@ -41,13 +43,13 @@ def runs_of(values: list[Any]) -> list[Run]:
 
 
 def choose(
-    runs: Mapping[str, list[Run]], names: list[str] | None, rows: int, missing_ok: bool
+    runs: Mapping[str, list[Run]], names: list[str] | None, rows: int, exists: Exists
 ) -> dict[str, list[Run]]:
     """The runs of the props that were asked for, or of all."""
     for name in names or ():
-        if rows and not missing_ok and not runs.get(name):
+        if rows and not runs.get(name) and not exists(name):
             raise InvalidArgument(
-                f"none of the {rows} rows has a prop {name!r}; check its spelling,"
+                f"nothing on the branch has a prop {name!r}; check its spelling,"
                 " or pass missing_ok=True for an empty column"
             )
     return {name: runs.get(name, []) for name in (sorted(runs) if names is None else names)}

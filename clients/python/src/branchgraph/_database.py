@@ -43,6 +43,7 @@ class Database:
     def __init__(self, config: _config.Config) -> None:
         self._nodes = Nodes(config)
         self._inherited = InheritedFrames(self._nodes)
+        self._known_props: set[tuple[str, bool]] = set()
         self._routes: dict[tuple[int, int], Route] = {}
         # Also runs at exit, before the interpreter stops gRPC's threads in mid-call.
         self._finalizer = weakref.finalize(self, self._nodes.close)
@@ -124,7 +125,12 @@ class Database:
         except ImportError:
             return self.rows(branches, ids, props)
         names = _frames.names(props)
-        return _frames.of_rows(self.rows(branches, ids, names), names, missing_ok)
+        rows = self.rows(branches, ids, names)
+
+        def exists(name: str) -> bool:
+            return missing_ok or self.branch(rows[0].branch)._has_prop(name, links=False)
+
+        return _frames.of_rows(rows, names, exists)
 
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None

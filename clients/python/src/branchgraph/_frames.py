@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 
 from branchgraph import _columns, _values
-from branchgraph._columns import Run
+from branchgraph._columns import Exists, Run
 from branchgraph._compare import Row
 from branchgraph._errors import InvalidArgument
 from branchgraph.v1.compare_pb2 import DiffPage, EntityChange, LinkChange
@@ -100,13 +100,13 @@ class Rows:
 
         return self.changed(Rows(names(changes), {}), Rows(names(added), runs))
 
-    def entities(self, props: list[str] | None, missing_ok: bool) -> Any:
+    def entities(self, props: list[str] | None, exists: Exists) -> Any:
         index = pd.Index(self.ids.copy(), name="id")
-        return _columns.table(self._chosen(props, missing_ok), index)
+        return _columns.table(self._chosen(props, exists), index)
 
-    def links(self, props: list[str] | None, missing_ok: bool) -> Any:
+    def links(self, props: list[str] | None, exists: Exists) -> Any:
         columns = dict(zip(_LINK_COLUMNS, map(np.copy, self._names), strict=True))
-        found = self._chosen(props, missing_ok)
+        found = self._chosen(props, exists)
         for name, runs in found.items():
             label = name
             while label in columns or (label != name and label in found):
@@ -114,8 +114,8 @@ class Rows:
             columns[label] = _columns.assemble(runs, len(self.ids))
         return pd.DataFrame(columns, copy=False)
 
-    def _chosen(self, props: list[str] | None, missing_ok: bool) -> dict[str, list[Run]]:
-        chosen = _columns.choose(self._runs, props, len(self.ids), missing_ok)
+    def _chosen(self, props: list[str] | None, exists: Exists) -> dict[str, list[Run]]:
+        chosen = _columns.choose(self._runs, props, len(self.ids), exists)
         return {name: [(rows, _unshared(of)) for rows, of in runs] for name, runs in chosen.items()}
 
 
@@ -157,7 +157,7 @@ def _after(change: EntityChange | LinkChange) -> Any:
     return change.after if change.HasField("after") else None
 
 
-def of_rows(rows: list[Row], props: list[str], missing_ok: bool) -> Any:
+def of_rows(rows: list[Row], props: list[str], exists: Exists) -> Any:
     """Indexed by branch and id."""
     runs = {
         name: _columns.runs_of([(row.props or {}).get(name) for row in rows])
@@ -166,7 +166,7 @@ def of_rows(rows: list[Row], props: list[str], missing_ok: bool) -> Any:
     found = sum(row.props is not None for row in rows)
     levels = [[row.branch for row in rows], [row.id for row in rows]]
     index = pd.MultiIndex.from_arrays(levels, names=["branch", "id"])
-    return _columns.table(_columns.choose(runs, props or None, found, missing_ok), index)
+    return _columns.table(_columns.choose(runs, props or None, found, exists), index)
 
 
 def _joined(pages: list[Frame], field: str) -> Any:

@@ -2,7 +2,7 @@
 
 import secrets
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal, NoReturn
@@ -27,6 +27,7 @@ from branchgraph.v1.transactions_pb2 import (
 )
 
 if TYPE_CHECKING:
+    from branchgraph._branch import Branch
     from branchgraph._frames import Rows
 
 _EDITS_MAX = 100_000
@@ -47,11 +48,11 @@ class Transaction:
     """
 
     def __init__(
-        self, conversation: Conversation, inherited: InheritedFrames, owner: object
+        self, conversation: Conversation, inherited: InheritedFrames, branch: "Branch"
     ) -> None:
         self._inherited = inherited
         self._conversation = conversation
-        self._owner = owner  # A database closes once nothing refers to it.
+        self._branch = branch  # It keeps the database, which closes once nothing refers to it.
         self._lock = threading.Lock()
         self._edit_count = 0
         self._edit_bytes = 0
@@ -140,18 +141,19 @@ class Transaction:
         """A pandas DataFrame indexed by id, with a column for each prop, or each one given.
 
         It has the entities of a type or of all types, in no useful order. With `ids` it has only
-        those, in the order asked, and no row for one that does not exist. A given prop that none
-        of the rows has is an error, unless `missing_ok`.
+        those, in the order asked, and no row for one that does not exist. A given prop that no
+        entity of the branch has is an error, unless `missing_ok`.
         """
         from branchgraph import _frames
 
         names = None if props is None else _frames.names(props)
         request = _frame_request(type, names, self._edit_count, links=False)
+        exists = self._exists(missing_ok, links=False)
         if ids is None:
-            return self._rows(request).entities(names, missing_ok)
+            return self._rows(request).entities(names, exists)
         wanted = _values.texts("the ids", ids)
         pages = list(self._frames_of(wanted, request))
-        return _frames.Rows.decode(pages, links=False).entities(names, missing_ok)
+        return _frames.Rows.decode(pages, links=False).entities(names, exists)
 
     def links_frame(
         self,
@@ -169,7 +171,7 @@ class Transaction:
 
         names = None if props is None else _frames.names(props)
         request = _frame_request(type, names, self._edit_count, links=True)
-        return self._rows(request).links(names, missing_ok)
+        return self._rows(request).links(names, self._exists(missing_ok, links=True))
 
     def links_from(self, id: str, type: str | None = None) -> Iterator[Link]:
         """Outgoing links, fetched page by page as the iterator advances."""
@@ -439,6 +441,18 @@ class Transaction:
             if not page.cursor:
                 return
             request.scan.cursor = page.cursor
+
+    def _exists(self, missing_ok: bool, links: bool) -> Callable[[str], bool]:
+        return lambda name: missing_ok or self._branch._has_prop(name, links)
+
+    def _finds_prop(self, name: str, links: bool) -> bool:
+        request = _frame_request(None, [name], self._edit_count, links)
+        while True:
+            page = self._ask(request).frame
+            found = any(frame.columns for frame in page.frames)
+            if found or not page.cursor:
+                return found
+            request.frame.cursor = page.cursor
 
     def _rows(self, request: Request) -> "Rows":
         """A whole frame. In a fork, what that inherits is fetched only if it has not been kept."""

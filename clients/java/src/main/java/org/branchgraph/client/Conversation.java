@@ -160,6 +160,9 @@ final class Conversation {
         sendPiece();
       } catch (BranchgraphException e) {
         fail(e);
+      } catch (RuntimeException e) {
+        // On a further try nobody would hear of it, and the call would never end.
+        fail(new BranchgraphException(ErrorCode.INTERNAL, e.toString()));
       }
     }
 

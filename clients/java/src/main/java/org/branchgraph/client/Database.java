@@ -68,7 +68,13 @@ public final class Database implements AutoCloseable {
     this.timeoutNanos = config.timeout().toNanos();
 
     this.pools =
-        Stream.generate(() -> new Nodes(config, this::nextLoop)).limit(config.streams()).toList();
+        Stream.generate(() -> new Nodes(config, this::nextLoop, this::heardOf))
+            .limit(config.streams())
+            .toList();
+  }
+
+  private void heardOf(String address) {
+    pools.forEach(pool -> pool.named(address));
   }
 
   /** Each further thread makes all of them wake more often for less work. */

@@ -161,7 +161,7 @@ final class Node {
   /** This node has named another as being in service. */
   void heardOf(String other) {
     if (!config.pinned()) {
-      nodes.named(other);
+      nodes.heardOf(other);
     }
   }
 
@@ -300,20 +300,32 @@ final class Node {
 
   private synchronized ManagedChannel channel() {
     if (channel == null) {
-      channel =
-          NettyChannelBuilder.forTarget("dns:///" + address, credentials())
-              .eventLoopGroup(loop.get().thread())
-              .channelType(NioSocketChannel.class)
-              .directExecutor()
-              .disableRetry()
-              .disableServiceConfigLookUp()
-              .proxyDetector(target -> null)
-              .flowControlWindow(8 << 20)
-              .maxInboundMessageSize(MESSAGE_BYTES_MAX)
-              .maxInboundMetadataSize(1 << 20)
-              .build();
+      try {
+        channel = newChannel();
+      } catch (IllegalArgumentException e) {
+        throw new InvalidArgumentException(
+            "cannot connect to "
+                + address
+                + " ("
+                + e.getMessage()
+                + "); give the node a name of letters, digits, dots and hyphens");
+      }
     }
     return channel;
+  }
+
+  private ManagedChannel newChannel() {
+    return NettyChannelBuilder.forTarget("dns:///" + address, credentials())
+        .eventLoopGroup(loop.get().thread())
+        .channelType(NioSocketChannel.class)
+        .directExecutor()
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .proxyDetector(target -> null)
+        .flowControlWindow(8 << 20)
+        .maxInboundMessageSize(MESSAGE_BYTES_MAX)
+        .maxInboundMetadataSize(1 << 20)
+        .build();
   }
 
   private ChannelCredentials credentials() {

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ final class Nodes {
 
   private final Config config;
   private final Supplier<Loop> loops;
+  private final Consumer<String> news;
   private final int first;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
   private final Map<OnLane, Node> onLanes = new ConcurrentHashMap<>();
@@ -37,7 +39,9 @@ final class Nodes {
   private final AtomicBoolean reconnecting = new AtomicBoolean();
   private volatile boolean closed;
 
-  Nodes(Config config, Supplier<Loop> loops) {
+  /** {@code news} tells all the client's pools of a node, since some may have no session. */
+  Nodes(Config config, Supplier<Loop> loops, Consumer<String> news) {
+    this.news = news;
     this.config = config;
     this.loops = loops;
     config.nodes().forEach(this::named);
@@ -217,6 +221,10 @@ final class Nodes {
       reached += node.isOutOfReach() || node.isDraining() ? 0 : 1;
     }
     return null;
+  }
+
+  void heardOf(String address) {
+    news.accept(address);
   }
 
   Node named(String address) {

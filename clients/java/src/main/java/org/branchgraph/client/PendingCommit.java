@@ -53,42 +53,41 @@ final class PendingCommit {
 
   private void ask(Attempts attempts, CompletableFuture<Long> stamp) {
     Node node;
+    Session session;
     try {
       node = attempts.next(route.nodeFor(question.getAnchor()));
-    } catch (BranchgraphException closed) {
-      stamp.completeExceptionally(closed);
+      session = node.session();
+    } catch (BranchgraphException e) {
+      stamp.completeExceptionally(e);
       return;
     }
     var request = Request.newBuilder().setResolve(question);
     long deadline = attempts.attemptDeadline();
-    node.session()
-        .send(
-            new Call(request, deadline, 1) {
-              @Override
-              void answered(Answer answer) {
-                if (answer.committed != null) {
-                  route.committed(answer.stamp());
-                  stamp.complete(answer.stamp());
-                } else {
-                  failed(
-                      BranchgraphException.of(
-                          Objects.requireNonNullElse(
-                              answer.problem, Problem.getDefaultInstance())));
-                }
-              }
+    session.send(
+        new Call(request, deadline, 1) {
+          @Override
+          void answered(Answer answer) {
+            if (answer.committed != null) {
+              route.committed(answer.stamp());
+              stamp.complete(answer.stamp());
+            } else {
+              failed(
+                  BranchgraphException.of(
+                      Objects.requireNonNullElse(answer.problem, Problem.getDefaultInstance())));
+            }
+          }
 
-              @Override
-              void failed(BranchgraphException error) {
-                boolean passing =
-                    error instanceof UnavailableException
-                        || error instanceof OutcomeUnknownException;
-                if (passing && attempts.failed(node)) {
-                  attempts.pause().thenRun(() -> ask(attempts, stamp));
-                } else {
-                  stamp.completeExceptionally(error);
-                }
-              }
-            });
+          @Override
+          void failed(BranchgraphException error) {
+            boolean passing =
+                error instanceof UnavailableException || error instanceof OutcomeUnknownException;
+            if (passing && attempts.failed(node)) {
+              attempts.pause().thenRun(() -> ask(attempts, stamp));
+            } else {
+              stamp.completeExceptionally(error);
+            }
+          }
+        });
   }
 
   OutcomeUnknownException unknown(BranchgraphException cause) {

@@ -2,14 +2,15 @@ package org.branchgraph.client;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Request;
@@ -29,6 +30,12 @@ public final class Transaction implements AutoCloseable {
   private final Conversation conversation;
   private final Edits edits = new Edits();
   private final Sequence turns = new Sequence();
+
+  /**
+   * The edits whose turn has come. They stay for the next one if a read fails before it is sent.
+   */
+  private final List<Edit> due = new ArrayList<>();
+
   private @Nullable CompletableFuture<Long> commit;
   private boolean open = true;
 
@@ -270,8 +277,7 @@ public final class Transaction implements AutoCloseable {
         return CompletableFuture.failedFuture(over());
       }
       open = false;
-      List<Edit> unsent = edits.take();
-      commit = turns.add(() -> conversation.commit(unsent));
+      commit = afterEdits(() -> conversation.commit(takeDue()));
     }
     return commit.copy();
   }
@@ -318,17 +324,28 @@ public final class Transaction implements AutoCloseable {
     if (!open) {
       return CompletableFuture.failedFuture(over());
     }
-    var unsent = new AtomicReference<>(edits.take());
     var requests = new Sequence();
     // A copy, since a caller who cancels the read must not end its turn.
-    return turns
-        .add(
+    return afterEdits(
             () ->
                 read.apply(
-                    operation ->
-                        requests.add(
-                            () -> conversation.exchange(unsent.getAndSet(List.of()), operation))))
+                    operation -> requests.add(() -> conversation.exchange(takeDue(), operation))))
         .copy();
+  }
+
+  private <T> CompletableFuture<T> afterEdits(Supplier<CompletableFuture<T>> turn) {
+    List<Edit> unsent = edits.take();
+    return turns.add(
+        () -> {
+          due.addAll(unsent);
+          return turn.get();
+        });
+  }
+
+  private List<Edit> takeDue() {
+    List<Edit> taken = List.copyOf(due);
+    due.clear();
+    return taken;
   }
 
   private static List<String> checked(List<String> ids) {

@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.branchgraph.client.ScriptedNode.CRASH;
 import static org.branchgraph.client.ScriptedNode.TOO_HEAVY;
@@ -29,6 +30,8 @@ import org.branchgraph.api.Request;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a caller learns when answers are lost or late. */
 @Timeout(120)
@@ -76,6 +79,47 @@ class OutcomesTest {
     assertThatThrownBy(heavy::commit).isInstanceOf(InvalidArgumentException.class);
     assertThat(first.commits()).hasSize(1);
     assertThatThrownBy(() -> other.get("b")).isInstanceOf(NodeLostException.class);
+  }
+
+  @Test
+  void aReadThatThrowsBeforeItIsSentDropsNoEdit() {
+    Transaction tx = connect(Duration.ofMinutes(1), first.address()).transaction(Isolation.WEAK);
+    tx.keep("a");
+    @SuppressWarnings("NullAway")
+    Throwable thrown = catchThrowable(() -> tx.traverseAsync(null).join());
+    tx.keep("b");
+    tx.commit();
+
+    assertThat(thrown).isNotNull();
+    assertThat(first.commits().get(0).getEditsList())
+        .extracting(Edit::getKeep)
+        .containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallEndsIfItsNextNodeHasAnUnusableName(boolean commits) {
+    first.script = request -> CRASH;
+    Transaction tx =
+        connect(Duration.ofMinutes(1), first.address(), "db_1:1").transaction(Isolation.WEAK);
+    tx.keep("a");
+    var call = commits ? tx.commitAsync() : tx.getAsync("a", false);
+
+    assertThatThrownBy(call::get).hasMessageContainingAll("db_1", "hyphens");
+  }
+
+  @Test
+  void everyStreamKnowsTheNodesThatOneHasHeardOf() {
+    first.peers = List.of(first.address(), second.address());
+    db = Database.connect(Config.of(List.of(first.address()), "t").withStreams(8));
+    Branch main = db.branch(BranchInfo.newBuilder().setId(1).build());
+    main.run(Isolation.WEAK, OutcomesTest::write);
+    first.close();
+    for (int i = 0; i < 20; i++) {
+      main.run(Isolation.WEAK, OutcomesTest::write);
+    }
+
+    assertThat(second.received).hasSizeGreaterThanOrEqualTo(20);
   }
 
   @Test
