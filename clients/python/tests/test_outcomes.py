@@ -108,6 +108,22 @@ def loses_commits(request: Request) -> Reply:
     return problem(graph_pb2.OUTCOME_UNKNOWN if request.HasField("commit") else graph_pb2.EXPIRED)
 
 
+def test_a_commit_that_came_late_is_sent_again_within_its_first_timeout(
+    nodes: list[Scripted],
+) -> None:
+    node = nodes[0]
+
+    def late_twice(request: Request) -> Reply:
+        if len(node.received) > 2:
+            return committed(7)
+        time.sleep(0.1)
+        return Reply(committed=Committed(unfinished=True, late=True))
+
+    node.script = late_twice
+    main_of(node).run(add, "weak")
+    assert node.received[2].timeout_millis < node.received[1].timeout_millis - 50
+
+
 @pytest.mark.parametrize(("fates", "resolved"), [((7, 9, 8), 9), ((7, 0, 8), None)])
 def test_resolving_a_frame_covers_all_its_pieces(
     nodes: list[Scripted], fates: tuple[int, ...], resolved: int | None

@@ -154,11 +154,11 @@ class Conversation:
         self._in_call = False
         return result
 
-    def _exchange(self, operation: Request) -> Reply:
+    def _exchange(self, operation: Request, attempts: Attempts | None = None) -> Reply:
         self._note_anchor()
         edits, self.unsent = self.unsent, []
         begun, self._begun = self._begun, None
-        reply = self._persist(edits, operation, begun)
+        reply = self._persist(edits, operation, begun, attempts or Attempts(self._route.nodes))
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
         self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
@@ -206,9 +206,12 @@ class Conversation:
             self.leave()  # A weak reader has nothing to validate.
             self.stamp = self.snapshot
             return self.stamp
-        committed = self._exchange(_COMMIT).committed
-        while committed.unfinished:  # A large delete goes on, or the commit arrived late.
-            committed = self._exchange(_COMMIT).committed
+        attempts = self._begun.attempts if self._begun else Attempts(self._route.nodes)
+        committed = self._exchange(_COMMIT, attempts).committed
+        while committed.unfinished:
+            if not committed.late:  # Only a large delete that has got further earns a new timeout.
+                attempts = Attempts(self._route.nodes)
+            committed = self._exchange(_COMMIT, attempts).committed
         if self._anchor is not None:
             self._route.committed(committed.stamp)
         self.stamp = committed.stamp
@@ -233,8 +236,9 @@ class Conversation:
         if session is not None:
             session.roll_back(self._id)
 
-    def _persist(self, edits: list[Edit], operation: Request, begun: _Attempt | None) -> Reply:
-        attempts = begun.attempts if begun else Attempts(self._route.nodes)
+    def _persist(
+        self, edits: list[Edit], operation: Request, begun: _Attempt | None, attempts: Attempts
+    ) -> Reply:
         refusals = 0
         while True:
             node = begun.node if begun else self._choose(attempts)

@@ -50,12 +50,14 @@ class CommitId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., sequence: _Optional[int] = ..., sent: _Optional[int] = ...) -> None: ...
 
 class Committed(_message.Message):
-    __slots__ = ["stamp", "unfinished"]
+    __slots__ = ["late", "stamp", "unfinished"]
+    LATE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     UNFINISHED_FIELD_NUMBER: _ClassVar[int]
+    late: bool
     stamp: int
     unfinished: bool
-    def __init__(self, stamp: _Optional[int] = ..., unfinished: bool = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., unfinished: bool = ..., late: bool = ...) -> None: ...
 
 class Condition(_message.Message):
     __slots__ = ["at_least", "at_most", "equal_to", "id", "prop"]

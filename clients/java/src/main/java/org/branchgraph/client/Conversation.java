@@ -81,6 +81,11 @@ final class Conversation {
 
   /** Sends edits and then an operation. The previous exchange must be over. */
   CompletableFuture<Answer> exchange(List<Edit> edits, Request.Builder operation) {
+    return exchange(edits, operation, database.newAttempts());
+  }
+
+  private CompletableFuture<Answer> exchange(
+      List<Edit> edits, Request.Builder operation, Attempts attempts) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -88,28 +93,37 @@ final class Conversation {
       anchor = Anchors.of(edits.get(0));
     }
     calledAt = System.nanoTime();
-    var exchange = new Exchange(edits, operation);
+    var exchange = new Exchange(edits, operation, attempts);
     exchange.proceed();
     return exchange.result;
   }
 
   CompletableFuture<Long> commit(List<Edit> edits) {
+    return commit(edits, database.newAttempts());
+  }
+
+  private CompletableFuture<Long> commit(List<Edit> edits, Attempts attempts) {
     if (failure == null && observed && anchor == null && edits.isEmpty() && !begin.getStrong()) {
       leave(); // A weak reader has nothing to validate.
       return CompletableFuture.completedFuture(snapshot);
     }
     var operation = Request.newBuilder().setCommit(Commit.getDefaultInstance());
-    return exchange(edits, operation)
+    return exchange(edits, operation, attempts)
         .thenCompose(
             answer ->
                 isUnfinished(answer)
-                    ? commit(List.of())
+                    ? commit(List.of(), isLate(answer) ? attempts : database.newAttempts())
                     : CompletableFuture.completedFuture(answer.stamp()));
   }
 
   /** The node is still at work on a large delete, or the commit reached it late. */
   private static boolean isUnfinished(Answer answer) {
     return answer.committed != null && answer.committed.getUnfinished();
+  }
+
+  /** Only a delete that has got further earns a new timeout. */
+  private static boolean isLate(Answer answer) {
+    return answer.committed != null && answer.committed.getLate();
   }
 
   /** Notes that the node has ended the transaction. */
@@ -144,13 +158,14 @@ final class Conversation {
   /** One operation with the edits before it, which go ahead in pieces if they are large. */
   private final class Exchange {
     final CompletableFuture<Answer> result = new CompletableFuture<>();
-    private final Attempts attempts = database.newAttempts();
+    private final Attempts attempts;
     private final List<Edit> edits;
     private final Request.Builder operation;
     private int editsSent;
     private int refusals;
 
-    Exchange(List<Edit> edits, Request.Builder operation) {
+    Exchange(List<Edit> edits, Request.Builder operation, Attempts attempts) {
+      this.attempts = attempts;
       this.edits = edits;
       this.operation = operation;
     }

@@ -178,7 +178,17 @@ public final class Database implements AutoCloseable {
 
   /** Digests, compares and checks branches, at any stamps, several pages at a time. */
   public Inspector inspector() {
-    return new Inspector(this::call, Workers.threads(INSPECTOR_THREADS));
+    Workers threads = Workers.threads(INSPECTOR_THREADS);
+    return new Inspector(
+        this::call,
+        new Workers() {
+          @Override
+          public <T> void forEach(List<T> items, Consumer<T> task) {
+            // The calls run on other threads, but this one waits for them.
+            Futures.requireMayBlock();
+            threads.forEach(items, task);
+          }
+        });
   }
 
   /**

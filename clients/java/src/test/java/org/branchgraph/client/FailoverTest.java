@@ -30,6 +30,7 @@ import org.branchgraph.api.Problem;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
+import org.branchgraph.api.Snapshot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,44 @@ class FailoverTest {
     assertThat(first.received).extracting(Request::getEditsCount).containsExactly(1, 0, 0);
     assertThat(first.received).filteredOn(Request::hasBegin).hasSize(1);
     assertThat(first.received).extracting(Request::getCommit).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCommitThatCameLateIsSentAgainWithinItsFirstTimeout() {
+    var late = Committed.newBuilder().setUnfinished(true).setLate(true);
+    first.script =
+        request -> {
+          if (first.commits().size() > 2) {
+            return committed(7);
+          }
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+          return Reply.newBuilder().setCommitted(late);
+        };
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    tx.delete("a");
+    tx.commit();
+
+    List<Request> sent = first.commits();
+    assertThat(sent.get(2).getTimeoutMillis()).isLessThan(sent.get(1).getTimeoutMillis() - 50);
+  }
+
+  @Test
+  void theInspectorRefusesToBlockACallback() {
+    var attached = new CountDownLatch(1);
+    first.script =
+        request -> {
+          Uninterruptibles.awaitUninterruptibly(attached);
+          return committed(7);
+        };
+    second.script = first.script;
+    Transaction tx = branch.transaction(Isolation.WEAK);
+    tx.delete("a");
+    Snapshot any = Snapshot.getDefaultInstance();
+    var diffed = tx.commitAsync().thenRun(() -> db.inspector().diff(any, any, page -> {}));
+    attached.countDown();
+
+    assertThatThrownBy(() -> diffed.get(1, TimeUnit.MINUTES))
+        .hasCauseInstanceOf(IllegalStateException.class);
   }
 
   @Test

@@ -46,7 +46,6 @@ final class ClientTransaction {
 
   private int edits;
   private int lateCommits;
-  private @Nullable Deadline resendBy;
 
   /** Present while its commit has been answered as unfinished, and not sent again. */
   private @Nullable Deadline abandonedAt;
@@ -117,11 +116,8 @@ final class ClientTransaction {
       long weight = request.getEditsCount() == 0 ? 0 : Weights.ofEdits(request.getEditsList());
       account.keep(weight);
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
-      // A commit that is sent again has only what was left of its time.
-      Deadline due = resendBy == null ? deadline : deadline.within(resendBy.millisLeft());
-      resendBy = late ? due : null;
       abandonedAt = null;
-      open.setDeadline(due.chargedTo(requests));
+      open.setDeadline(deadline.chargedTo(requests));
       buffer(open, request, weight);
       if (!request.getSnapshotUnseen()) {
         open.pinSnapshot();
@@ -258,7 +254,7 @@ final class ClientTransaction {
         late && edits > 0 ? Transaction.UNFINISHED : open.commit(Attempt.withoutUnknownFields(id));
     if (stamp == Transaction.UNFINISHED) {
       abandonedAt = open.deadline().lane().deadline(RESEND_MILLIS_MAX);
-      reply.more().setCommitted(Committed.newBuilder().setUnfinished(true));
+      reply.more().setCommitted(Committed.newBuilder().setUnfinished(true).setLate(late));
     } else {
       reply.setCommitted(stamp);
     }

@@ -142,11 +142,10 @@ public final class Session {
     // A client that has sent its commit again was alive just now, on a link that may be slow.
     boolean late =
         overdue
-            || (travelled > TRAVEL_MILLIS_MAX
-                && travelled < millisLeft
+            || (travelled > Math.min(TRAVEL_MILLIS_MAX, millisLeft / 2)
                 && (known == null || !known.wasLate()));
-    lane.spawn(
-            () -> serve(request, late, overdue ? millisLeft : Math.max(0, millisLeft - travelled)))
+    // The client's reckoning may be what is late, so only it can say how much time is left.
+    lane.spawn(() -> serve(request, late, late ? millisLeft : Math.max(0, millisLeft - travelled)))
         .onDone(
             done -> {
               inFlight--;

@@ -55,6 +55,11 @@ final class Connection {
     return open && !draining;
   }
 
+  /** As if the last reply had taken so long to arrive. */
+  void heardLate(long millis) {
+    lastHeard -= millis * Stamps.MILLISECOND;
+  }
+
   /** The cluster's clock as last heard, or 0 before the node has spoken. */
   long now() {
     return now;

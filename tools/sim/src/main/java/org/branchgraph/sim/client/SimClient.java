@@ -202,10 +202,19 @@ public final class SimClient {
 
   /** Returns null if the connection ended or stayed silent, and then gives it up. */
   @Nullable Reply exchange(Connection via, Request.Builder request) {
+    return exchange(via, request, newDeadline());
+  }
+
+  Deadline newDeadline() {
+    return lane.deadline(timeoutMillis);
+  }
+
+  @Nullable Reply exchange(Connection via, Request.Builder request, Deadline deadline) {
+    long millis = Math.max(1, deadline.millisLeft());
     // As the real clients do, it leaves time for the way back.
-    request.setTimeoutMillis((int) (timeoutMillis - Math.min(timeoutMillis / 4, RETURN_MILLIS)));
+    request.setTimeoutMillis((int) (millis - Math.min(millis / 4, RETURN_MILLIS)));
     try {
-      return via.send(request).await(lane.deadline(timeoutMillis + GRACE_MILLIS), "a reply");
+      return via.send(request).await(lane.deadline(millis + GRACE_MILLIS), "a reply");
     } catch (Failure failure) {
       via.close();
       return null;

@@ -23,6 +23,7 @@ import org.branchgraph.api.Resolve;
 import org.branchgraph.api.Rollback;
 import org.branchgraph.api.Scan;
 import org.branchgraph.api.Traverse;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
@@ -143,9 +144,11 @@ public final class SimTransaction implements Edits {
   /** Returns the stamp. If the answer is lost it asks for the outcome, up to the timeout. */
   public long commit() {
     Connection via = connect();
-    Reply reply = sendCommit(via);
-    if (reply != null && reply.getCommitted().getUnfinished()) {
-      return commit();
+    Deadline deadline = client.newDeadline();
+    Reply reply = sendCommit(via, deadline);
+    while (reply != null && reply.getCommitted().getUnfinished()) {
+      deadline = reply.getCommitted().getLate() ? deadline : client.newDeadline();
+      reply = sendCommit(connect(), deadline);
     }
     over = true;
     if (edited && (reply == null || reply.getProblem().getCode() == OUTCOME_UNKNOWN)) {
@@ -158,12 +161,17 @@ public final class SimTransaction implements Edits {
     return noteCommit(checked(reply).getCommitted().getStamp());
   }
 
-  /** As a client that is killed once it has sent the commit. */
-  public void sendCommitAndForget() {
-    sendCommit(connect());
+  /** As a client whose last reply took so long to arrive, or lay in its socket. */
+  public void heardLate(long millis) {
+    connect().heardLate(millis);
   }
 
-  private @Nullable Reply sendCommit(Connection via) {
+  /** As a client that is killed once it has sent the commit. */
+  public void sendCommitAndForget() {
+    sendCommit(connect(), client.newDeadline());
+  }
+
+  private @Nullable Reply sendCommit(Connection via, Deadline deadline) {
     resolve.setId(client.newCommitId(via));
     return exchange(
         via,
@@ -171,7 +179,8 @@ public final class SimTransaction implements Edits {
             .setCommit(
                 Commit.newBuilder()
                     .setId(resolve.getId())
-                    .setOwnLast(client.lastCommit(begin.getBranch()))));
+                    .setOwnLast(client.lastCommit(begin.getBranch()))),
+        deadline);
   }
 
   public boolean commitWasSent() {
@@ -214,6 +223,10 @@ public final class SimTransaction implements Edits {
   }
 
   private @Nullable Reply exchange(Connection via, Request.Builder request) {
+    return exchange(via, request, client.newDeadline());
+  }
+
+  private @Nullable Reply exchange(Connection via, Request.Builder request, Deadline deadline) {
     if (connection == null) {
       connection = via;
       request.setBegin(
@@ -221,7 +234,7 @@ public final class SimTransaction implements Edits {
     }
     request.setTransaction(number).addAllEdits(unsent).setSnapshotUnseen(!snapshotSeen);
     unsent.clear();
-    Reply reply = client.exchange(via, request);
+    Reply reply = client.exchange(via, request, deadline);
     if (reply == null || reply.hasProblem()) {
       over = true;
     } else {

@@ -138,6 +138,22 @@ class RealTimeOrderTest {
   }
 
   @Test
+  void aCommitAfterASlowReplyIsMade() {
+    Stage.play(
+        stage -> {
+          var client = stage.cluster.client(stage.node(2)).withTimeout(2000);
+          for (long millis = 250; millis <= 5000; millis += 250) {
+            SimTransaction tx = client.branch(stage.main).weak();
+            tx.get(stage.right);
+            tx.heardLate(millis);
+            tx.set(stage.left, Map.of("level", millis));
+            tx.commit();
+            assertThat(stage.level(stage.left)).isEqualTo(millis);
+          }
+        });
+  }
+
+  @Test
   void aCommitThatLayInAFrozenNodeDoesNotOutliveItsSender() {
     Stage.play(
         stage -> {
