@@ -344,3 +344,6 @@ The other files only gain tests or helpers.
 
 `MirrorFreshnessTest.aNodeThatIsCutOffRefersTheClientOrTellsTheAge` demanded an age of 20 to 60 s for a client whose first transaction came after the cut. Its node cannot tell that from a
 [suspension](bug-suspended-node.md) of any length. The client now reads once before the cut, and the same demands are made of it. A client that is new must be told the greatest age.
+
+`LastCopyTest.aFolderThatNamesAReplicaWhichHasLeft…` now keeps its joiner from making checkpoints. It puts an earlier store beside the current log, and on seeds with a checkpoint in between the node rightly
+called that an old disk. Its seeds and its assertion are the same.

@@ -74,6 +74,8 @@ class LastCopyTest {
         world -> {
           SimSpec spec = SimSpec.of(3).withShards(1, 1).withRules(rules -> rules.setBalance(false));
           SimCluster cluster = filled(world, spec);
+          // A checkpoint would rightly expose the store that is put back as an old one.
+          cluster.replication().setCheckpointMillisMax(Long.MAX_VALUE / 1_000_000);
           SimNode joiner = cluster.addNode();
           world.await("the joiner", 30_000, joiner::isReady);
           world.sleep(2000);
