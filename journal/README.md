@@ -162,10 +162,14 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner are refused for want of a third branch's snapshot |
 | [busy-interpreter](bug-busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
+| [cache-of-an-earlier-branch](bug-cache-of-an-earlier-branch.md) | A fork of the past could read the cache of an earlier branch |
 | [call-sticks-to-frozen-node](bug-call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
 | [chain-across-revival](bug-chain-across-revival.md) | Backups from both sides of a revival did not restore together |
-| [cold-nodes-under-overload](bug-cold-nodes-under-overload.md) | Cold nodes commit almost nothing under overload |
+| [check-beside-deleted-fork](bug-check-beside-deleted-fork.md) | `check` failed when an old fork was deleted meanwhile |
+| [cluster-is-its-own-predecessor](bug-cluster-is-its-own-predecessor.md) | A restore into the cluster that made the backup blocked its syncs and later restores |
+| [cold-nodes-under-overload](bug-cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [commit-after-slow-reply](bug-commit-after-slow-reply.md) | A commit after a slow reply was refused, and a late one outlasted its timeout |
 | [compressible-shard-without-room](bug-compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
 | [control-characters-printed-raw](bug-control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
 | [copies-without-room](bug-copies-without-room.md) | Copies without room filled the disk, or repeated for ever |
@@ -176,6 +180,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [dead-node-delays-garbage](bug-dead-node-delays-garbage.md) | A dead node delays all later garbage by 24 hours |
 | [deep-fork-chain](bug-deep-fork-chain.md) | A long chain of forks halted nodes |
 | [deep-request-halts-followers](bug-deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
+| [deleted-fork-of-earlier-sync](bug-deleted-fork-of-earlier-sync.md) | A deleted fork of an earlier sync came back unreadable |
 | [deleted-wide-fork-read](bug-deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [deposed-leader-refuses](bug-deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
 | [digest-uses-first-tag](bug-digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
@@ -185,10 +190,12 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](bug-folder-parts-skipped.md) | Parts of a folder were skipped silently |
 | [foreign-folder](bug-foreign-folder.md) | One folder of another cluster made the healthy nodes set their data aside |
+| [fork-of-mirror-moves-the-clock](bug-fork-of-mirror-moves-the-clock.md) | A fork of a mirror moves the partner's clock |
 | [fork-without-root](bug-fork-without-root.md) | A fork from before the founding had no root |
 | [forked-child-hangs-on-transaction](bug-forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [former-holder-of-a-name](bug-former-holder-of-a-name.md) | A cut-off node gave a name's former holder to any client |
 | [founding-anew-unexplained](bug-founding-anew-unexplained.md) | Founding anew with the same certificates failed without the cause |
+| [frame-of-absent-prop](bug-frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
 | [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passes for a partition |
 | [full-backup-does-not-supersede-pattern](bug-full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
@@ -197,34 +204,45 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
 | [handle-dead-after-undelete](bug-handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |
 | [healthy-before-the-seal-is-renewed](bug-healthy-before-the-seal-is-renewed.md) | Healthy before the seal was renewed |
+| [heavy-commit-is-resent](bug-heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |
 | [history-of-large-entity-refused](bug-history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |
 | [history-of-large-prop](bug-history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
 | [history-of-older-node-dated-1970](bug-history-of-older-node-dated-1970.md) | The Python client dated an earlier release's revisions 1970 |
+| [http-forms-refused](bug-http-forms-refused.md) | The HTTP port refused forms of request that 0.2.0 answered |
 | [huge-content-prints-trace](bug-huge-content-prints-trace.md) | `put --content` of a 3 GiB file printed a stack trace |
 | [idle-client-learns-no-nodes](bug-idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [idle-connections-shut-out-health](bug-idle-connections-shut-out-health.md) | Idle connections shut everybody out of `/health` |
-| [import-needs-its-note](bug-import-needs-its-note.md) | An interrupted import that adds links is refused without its note (open) |
+| [import-needs-its-note](bug-import-needs-its-note.md) | An interrupted import that adds links was refused on another machine |
 | [import-removes-before-it-replaces](bug-import-removes-before-it-replaces.md) | An import removed old links, and was then refused or interrupted |
+| [inspector-blocks-callback](bug-inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
 | [iterators-lose-their-database](bug-iterators-lose-their-database.md) | `history` and `diff` lost their database |
 | [java-listing-misses-edits-after-frame](bug-java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
 | [java-run-misses-wrapped-conflict](bug-java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
+| [java-unchecked-exceptions](bug-java-unchecked-exceptions.md) | An unchecked exception in the Java client dropped edits, or hung a call |
 | [jobs-outside-the-budget](bug-jobs-outside-the-budget.md) | Sync, merges and collection took memory outside the budget |
 | [joined-csv](bug-joined-csv.md) | CSV files that were joined end to end gave ghost ids, or lost a table |
 | [joining-threads-hangs](bug-joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
 | [json-integers-become-text](bug-json-integers-become-text.md) | Integers in JSON and Parquet became text |
+| [kept-reads-outlive-revival](bug-kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
 | [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
 | [large-commit-holds-a-lane](bug-large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
 | [large-deletes-refuse-each-other](bug-large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
 | [large-merge-holds-its-target](bug-large-merge-holds-its-target.md) | A large merge makes its target unavailable |
+| [large-merge-overtaken-by-additions](bug-large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
 | [large-values-outside-the-budget](bug-large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
 | [large-versions-unrestorable](bug-large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
 | [late-commit](bug-late-commit.md) | A commit that had lain in a frozen node was begun afresh |
 | [late-copies](bug-late-copies.md) | A late copy of a request undid a later call |
 | [late-plan](bug-late-plan.md) | A late copy of a sync's plan brought back a forgotten partner |
 | [later-write-loses](bug-later-write-loses.md) | A write lost to one that was acknowledged before it began |
+| [limited-merge-removes-unselected-link](bug-limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
 | [locale-digits](bug-locale-digits.md) | A locale with other digits lost the log at every restart |
+| [log-not-scrubbed](bug-log-not-scrubbed.md) | Nobody read the log until the next start |
+| [long-lists-exhaust-heap](bug-long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
+| [lost-history-replaces-mirror](bug-lost-history-replaces-mirror.md) | A source that went back in time replaced mirrors unasked, by files or through a reused name |
 | [lost-majority-returns](bug-lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
 | [lost-output-exits-with-0](bug-lost-output-exits-with-0.md) | A result that could not be written was lost with exit code 0 |
+| [main-restored-twice](bug-main-restored-twice.md) | A later whole backup of main splits main from its forks in a restore |
 | [manifest-readable-by-all](bug-manifest-readable-by-all.md) | A backup's manifest was readable by everyone |
 | [many-conditions-freeze-a-lane](bug-many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [many-globs](bug-many-globs.md) | One call with many globs froze every node |
@@ -246,14 +264,17 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [old-lists-and-tags](bug-old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
 | [old-pin-outlives-writers-syncs](bug-old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
 | [one-broken-link](bug-one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
+| [open-transaction-at-deleted-tag](bug-open-transaction-at-deleted-tag.md) | Deleting a tag ended the transactions that were open at it |
 | [owner-lifts-protection](bug-owner-lifts-protection.md) | An owner could lift a protection that shut it out |
 | [parquet-empty-row-group](bug-parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
+| [partial-backup-vouches-for-other-names](bug-partial-backup-vouches-for-other-names.md) | A backup of one branch let a restored source replace other branches' mirrors |
 | [partner-with-at-sign](bug-partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
 | [prop-named-bytes](bug-prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [protected-mirror-replaced](bug-protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
 | [protection-ignored](bug-protection-ignored.md) | Commits landed on a branch after it was protected |
 | [pruning-on-full-disk](bug-pruning-on-full-disk.md) | Deleted entities never left a full disk |
 | [purged-fork-reads-as-parent](bug-purged-fork-reads-as-parent.md) | An open transaction on a purged fork read its parent |
+| [put-beside-pruning-of-remains](bug-put-beside-pruning-of-remains.md) | A put failed if its id's remains went between two reads |
 | [put-of-empty-content](bug-put-of-empty-content.md) | A put of empty content kept the old |
 | [put-on-collected-id-wipes](bug-put-on-collected-id-wipes.md) | A put on a collected id made the merge wipe the target's entity |
 | [puts-starve](bug-puts-starve.md) | Many puts never committed beside one writer |
@@ -261,28 +282,33 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
 | [repair-without-room](bug-repair-without-room.md) | A repair on a half-full disk never ended |
 | [replaced-mirror-loses-base](bug-replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
+| [replaced-mirror-loses-tags](bug-replaced-mirror-loses-tags.md) | A mirror that was replaced took the partner's tags with it |
 | [request-crowds-itself-out](bug-request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [reroutes-misjudged](bug-reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
+| [rescued-commits-do-not-merge](bug-rescued-commits-do-not-merge.md) | Commits that were rescued from a mirror did not merge home |
 | [resolve-after-close](bug-resolve-after-close.md) | `resolve()` could not answer once the database was closed |
 | [restore-drops-commit](bug-restore-drops-commit.md) | A commit during the last step of a restore was lost |
+| [restore-skips-a-backup-silently](bug-restore-skips-a-backup-silently.md) | `restore` did not say that a backup of the chain was left out |
 | [restored-cluster-cannot-fork](bug-restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
 | [restored-cluster-takes-newer-mirror](bug-restored-cluster-takes-newer-mirror.md) | A restored cluster replaced a mirror that was ahead of it, unasked |
 | [restored-forks-of-mirrors](bug-restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
 | [restored-merge-trusts-lost-remains](bug-restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](bug-restored-merges-differ.md) | Two kinds of merge differ after a restore |
 | [returned-disk](bug-returned-disk.md) | A disk that came back was erased |
+| [retyped-entity-loses-its-remains](bug-retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-commit-id](bug-reused-commit-id.md) | The halves of two commits with one id were taken for one commit |
 | [reused-id-blocks-merges](bug-reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
+| [reused-ids-in-merges](bug-reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [revive-reports-its-plan](bug-revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
 | [revived-only-copy](bug-revived-only-copy.md) | A revived shard passed for one with all its replicas |
-| [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row leaves its old link if the prop that named it is gone (open) |
+| [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone (partly open) |
 | [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [rolled-back-volume](bug-rolled-back-volume.md) | A volume that was rolled back elected a log without acknowledged commits |
 | [run-counts-computing-as-waiting](bug-run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
 | [run-does-not-repeat-outrun-read](bug-run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
 | [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
 | [segment-for-each-start](bug-segment-for-each-start.md) | Each short life left a segment behind |
-| [set-and-add-are-refused](bug-set-and-add-are-refused.md) | Weak commits that set and add on the same entities are refused |
+| [set-and-add-are-refused](bug-set-and-add-are-refused.md) | Weak commits that set and add on the same entities were refused |
 | [sets-depend-on-order](bug-sets-depend-on-order.md) | Sync files gave different results in different orders |
 | [short-log](bug-short-log.md) | A node with the only copy served on from a short log |
 | [short-time-to-live](bug-short-time-to-live.md) | A pause during a fork shortened its time to live |
@@ -294,6 +320,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [stop-mark-in-emptied-folder](bug-stop-mark-in-emptied-folder.md) | A node that was stopped after its folder was emptied never started on it |
 | [store-made-anew](bug-store-made-anew.md) | A store without `CURRENT` was made anew and purged |
 | [streamed-forks-unreadable](bug-streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
+| [streams-learn-no-nodes](bug-streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
 | [studies-after-restore](bug-studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [suspended-node](bug-suspended-node.md) | A suspended node served old snapshots as fresh |
 | [sweep-harms-open-transactions](bug-sweep-harms-open-transactions.md) | Sweeps tore open snapshots, and took what had been read |
@@ -301,6 +328,8 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [table-written-back-retypes](bug-table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
 | [tag-through-fork-of-mirror](bug-tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [time-of-a-revision](bug-time-of-a-revision.md) | A read at the time of a revision missed it |
+| [torture-disk-faults-alone](bug-torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
+| [twins-find-other-bases](bug-twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [two-exports-share-a-file](bug-two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
 | [up-options-and-stopping](bug-up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
 | [upgrade-fills-disk](bug-upgrade-fills-disk.md) | The upgrade filled the disk with props that had been compressed |

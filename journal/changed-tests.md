@@ -347,3 +347,8 @@ The other files only gain tests or helpers.
 
 `LastCopyTest.aFolderThatNamesAReplicaWhichHasLeft…` now keeps its joiner from making checkpoints. It puts an earlier store beside the current log, and on seeds with a checkpoint in between the node rightly
 called that an old disk. Its seeds and its assertion are the same.
+
+## The refill after a revival
+
+`OperatorTest` gave the fourteen copies that follow a revival one minute in all. They are made in turn, and took 22 to 28 s in 18 runs on free cores. The test failed there in three runs of the whole suite on a starved machine,
+and in none of 35 runs alone. It now gives each further replica that minute, and prints `status` if one stalls. The failed runs kept no logs, so that they were only slow is an inference.

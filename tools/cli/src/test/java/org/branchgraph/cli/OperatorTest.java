@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
@@ -87,15 +88,31 @@ class OperatorTest {
     cluster.node(1).start();
     cluster.node(2).wipe();
     cluster.node(2).start();
-    await(
-        () ->
-            run("status", "--json").document().path("shards").findValues("replicas").stream()
-                .allMatch(replicas -> replicas.size() == 3));
+    awaitAllReplicas();
     cluster.awaitHealthy(PATIENCE);
 
     cluster.node(0).kill();
     await(() -> run("get", "dam", "--branch", "run").out().contains("height"));
     succeed("branch", "fork", "afterwards");
+  }
+
+  /** The copies are made in turn, so their sum would measure the machine. None may stall. */
+  private void awaitAllReplicas() {
+    for (int lacking = Integer.MAX_VALUE; lacking > 0; ) {
+      int before = lacking;
+      int[] now = {before};
+      if (!Poll.until(PATIENCE, () -> (now[0] = replicasLacking()) < before)) {
+        fail("No replica was added:%n%s", run("status").out());
+      }
+      lacking = now[0];
+    }
+  }
+
+  private int replicasLacking() {
+    var shards = run("status", "--json").document().path("shards").findValues("replicas");
+    return shards.isEmpty()
+        ? Integer.MAX_VALUE
+        : shards.stream().mapToInt(replicas -> Math.abs(3 - replicas.size())).sum();
   }
 
   private static void await(BooleanSupplier condition) {
