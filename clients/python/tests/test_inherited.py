@@ -101,8 +101,8 @@ def traffic(monkeypatch: pytest.MonkeyPatch) -> Counter[str]:
     counts: Counter[str] = Counter()
     exchange = Conversation._exchange
 
-    def counted(self: Conversation, request: Request) -> Reply:
-        reply = exchange(self, request)
+    def counted(self: Conversation, request: Request, *rest: Any) -> Reply:
+        reply = exchange(self, request, *rest)
         counts["requests"] += 1
         for frame in reply.frame.frames:
             counts[ReadFrame.Part.Name(request.frame.part)] += len(frame.ids)
