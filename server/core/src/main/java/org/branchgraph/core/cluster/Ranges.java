@@ -5,12 +5,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Outcomes;
 
 /**
  * Splits shards that have grown large, gives every copyset a shard for new forks, and keeps the
@@ -22,15 +23,15 @@ final class Ranges {
   private static final int OPEN_SHARDS_PER_NODE = 2;
   private static final int LAYERS_TO_DIVIDE_MIN = 1 << 16;
 
-  /** A commit's outcome is looked up in the shard that it was made in, for an hour at least. */
-  private static final long PARENT_NEEDED = 2 * 3600 * Stamps.SECOND;
-
   private Ranges() {}
 
   static void plan(Census census, Plan plan, long now) {
+    // A commit's outcome is looked up in the shard that it was made in.
+    long forgotten =
+        Ages.at(census.view, now).ago(Math.max(Outcomes.KEPT_MIN, census.view.retention()));
     Set<Integer> parents =
         census.view.shards().stream()
-            .filter(shard -> shard.getBornAt() > now - PARENT_NEEDED)
+            .filter(shard -> shard.getBornAt() > forgotten)
             .map(Shard::getParent)
             .collect(Collectors.toSet());
     for (Census.Group group : census.groups()) {

@@ -1,13 +1,13 @@
 package org.branchgraph.core.shard;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.graph.Keys;
@@ -34,6 +34,9 @@ final class Journal {
   /** A commit is in the first record from its stamp on, unless it had to wait for a decision. */
   private static final int AUTHOR_RECORDS_MAX = 1000;
 
+  /** Which commits have this id, of those from that stamp on. */
+  record Search(CommitId id, long since) {}
+
   private record Name(long client, long sequence) {}
 
   private final Store store;
@@ -45,19 +48,19 @@ final class Journal {
   }
 
   /** The decisions of those that committed, found in one scan. */
-  ListMultimap<CommitId, Decision> outcomes(List<Refusal> asked) {
-    Map<Name, CommitId> wanted = new HashMap<>();
-    asked.stream()
-        .map(Refusal::getId)
-        .forEach(id -> wanted.put(new Name(id.getClient(), id.getSequence()), id));
-    ListMultimap<CommitId, Decision> found = ArrayListMultimap.create();
+  ListMultimap<Search, Decision> outcomes(List<Search> asked) {
+    SetMultimap<Name, Search> wanted = HashMultimap.create();
+    asked.forEach(each -> wanted.put(new Name(each.id.getClient(), each.id.getSequence()), each));
+    ListMultimap<Search, Decision> found = ArrayListMultimap.create();
     scan(
-        asked.stream().mapToLong(Refusal::getSince).min().orElseThrow(),
+        asked.stream().mapToLong(Search::since).min().orElseThrow(),
         record -> {
           for (int i = 0; i < record.getClientsCount(); i++) {
-            CommitId id = wanted.get(new Name(record.getClients(i), record.getSequences(i)));
-            if (id != null) {
-              found.put(id, new Attempt(id, record.getAttempts(i)).decided(record.getStamps(i)));
+            for (Search each : wanted.get(new Name(record.getClients(i), record.getSequences(i)))) {
+              long stamp = record.getStamps(i);
+              if (stamp >= each.since) {
+                found.put(each, new Attempt(each.id, record.getAttempts(i)).decided(stamp));
+              }
             }
           }
         });

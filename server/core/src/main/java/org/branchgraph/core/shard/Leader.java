@@ -1,7 +1,6 @@
 package org.branchgraph.core.shard;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
-import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -13,7 +12,6 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +47,6 @@ final class Leader {
   private final ShardState state;
   private final Locks locks;
 
-  /** Refusals that are logged but not applied yet. */
-  private final Map<CommitId, Integer> refusing = new HashMap<>();
-
   /** The stamps of the prepares that are logged but not applied yet. */
   private final Map<Attempt, Long> preparing = new HashMap<>();
 
@@ -62,6 +57,7 @@ final class Leader {
   private final LongSet abandoned = new LongOpenHashSet();
 
   private final SumLine sumLine;
+  private final Fates fates;
   private @Nullable Promise<Done> splitEnded;
   private boolean draining;
 
@@ -72,6 +68,7 @@ final class Leader {
     locks = replica.locks;
     lockManager = new LockManager(replica.lane, locks, proposer);
     sumLine = new SumLine(replica, this);
+    fates = new Fates(replica, this);
   }
 
   /**
@@ -253,10 +250,7 @@ final class Leader {
 
   private void requireWelcome(CommitRequest request) {
     CommitId id = request.getId();
-    int refused = state.refusedUpTo(id);
-    if (!refusing.isEmpty()) {
-      refused = Math.max(refused, refusing.getOrDefault(id, 0));
-    }
+    int refused = fates.refusedUpTo(id);
     if (refused == Attempt.ALL || id.getSent() + Attempt.ADMISSION_WINDOW < proposer.now()) {
       throw UNAVAILABLE.because("the commit arrived too late, and was refused");
     } else if (request.getAttempt() <= refused) {
@@ -341,37 +335,12 @@ final class Leader {
     return sumLine.has(prepare);
   }
 
-  /** Closes the door on a commit, and then says how far it had come. */
   Fate refuse(Refusal refusal) {
     if (refusal.hasAnchor()) {
       awaitSplit();
       replica.requireHolds(refusal.getAnchor());
     }
-    Shard shard = replica.shard();
-    CommitId id = refusal.getId();
-    refusing.merge(id, refusal.getAttempt(), Math::max);
-    proposer.append(Command.newBuilder().setRefusal(refusal).build()).await();
-    refusing.remove(id, refusal.getAttempt());
-    requireLeading();
-
-    // In this order, because a decision moves a commit from the one place to the other.
-    Fate.Builder fate = Fate.newBuilder().setShard(shard);
-    for (Prepared each : state.prepares.of(id)) {
-      Prepared.Builder brief = each.toBuilder();
-      brief.setRequest(Writes.cleared(each.getRequest()));
-      fate.addPrepared(brief);
-    }
-    Decision committed =
-        replica.outcomes.submit(refusal).await().get(id).stream()
-            .max(Comparator.comparing(each -> each.getAttempt() == refusal.getAttempt()))
-            .orElse(null);
-    requireLeading();
-    if (committed != null) {
-      fate.setCommitted(committed);
-    } else if (refusal.getSince() < replica.horizon().getJournal()) {
-      throw EXPIRED.because("the commit is too old for its outcome to be known");
-    }
-    return fate.build();
+    return fates.after(refusal).await();
   }
 
   void upkeep(Upkeep upkeep) {

@@ -2,9 +2,11 @@ package org.branchgraph.core.shard;
 
 import java.util.List;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
 
 /**
  * Finds out whether a commit took effect, and makes that final: every participant first refuses the
@@ -12,6 +14,9 @@ import org.branchgraph.core.runtime.Promise;
  * commit's stamp, or 0 if it never will commit.
  */
 public final class Outcomes {
+  /** For so long, or for the retention, shards remember how commits ended. */
+  public static final long KEPT_MIN = 2 * 3600 * Stamps.SECOND;
+
   private static final long ANNOUNCE_MILLIS = 2000;
 
   private final Router router;
@@ -66,20 +71,36 @@ public final class Outcomes {
             map ->
                 router.leaderCall(
                     map.shardAt(anchor).getId(), ShardCalls.REFUSE, anchored, deadline));
-    while (!fate.hasCommitted()) {
-      for (Prepared prepared : fate.getPreparedList()) {
-        long stamp = settle(prepared, deadline);
-        if (stamp != 0) {
-          return stamp;
-        }
-      }
-      // If the shard was split off since, the commit may be in its parent's journal.
-      if (fate.getShard().getBornAt() < id.getSent() || fate.getShard().getParent() == 0) {
-        return 0;
-      }
-      fate = router.leaderCall(fate.getShard().getParent(), ShardCalls.REFUSE, refusal, deadline);
+    if (fate.hasCommitted()) {
+      return fate.getCommitted().getStamp();
     }
-    return fate.getCommitted().getStamp();
+    for (Prepared prepared : fate.getPreparedList()) {
+      long stamp = settle(prepared, deadline);
+      if (stamp != 0) {
+        return stamp;
+      }
+    }
+    return committedBeforeBirth(fate.getShard(), refusal, deadline);
+  }
+
+  /**
+   * If the shard was split off since, the commit may be in its parent's journal. No prepare is open
+   * across a split.
+   */
+  long committedBeforeBirth(Shard shard, Refusal refusal, Deadline deadline) {
+    if (shard.getBornAt() < refusal.getSince() || shard.getParent() == 0) {
+      return 0;
+    } else if (router.map().shard(shard.getParent()) == null) {
+      throw forgotten();
+    }
+    Fate fate = router.leaderCall(shard.getParent(), ShardCalls.REFUSE, refusal, deadline);
+    return fate.hasCommitted()
+        ? fate.getCommitted().getStamp()
+        : committedBeforeBirth(fate.getShard(), refusal, deadline);
+  }
+
+  static Failure forgotten() {
+    return Failure.Kind.EXPIRED.because("the commit is too old for its outcome to be known");
   }
 
   /** Tells the participants, without waiting: one that does not hear will ask. */

@@ -38,6 +38,7 @@ public final class Replica implements StateMachine {
   private static final long REPLAY_MILLIS = 4000;
   private static final long LAST_ENTRY_MILLIS = 200;
   private static final long START_POLL_MILLIS = 10;
+  private static final long SHORT_SEARCH_MAX = 30 * Stamps.SECOND;
 
   final Lane lane;
   final Store store;
@@ -46,13 +47,17 @@ public final class Replica implements StateMachine {
   final Rows rows;
   final LongConsumer tokenCheck;
   final TypeIndex types = new TypeIndex(this);
-  final Batcher<Refusal, ListMultimap<CommitId, Decision>> outcomes;
 
   private final int id;
   private final Clock clock;
   private final Replicas.Listener listener;
 
   private final Journal journal;
+
+  /** Apart, so that a search of hours does not hold up the others. */
+  private final Batcher<Journal.Search, ListMultimap<Journal.Search, Decision>> shortSearches;
+
+  private final Batcher<Journal.Search, ListMultimap<Journal.Search, Decision>> longSearches;
   private final ReplicaReads reads = new ReplicaReads(this);
   private final Load load = new Load();
   private @Nullable ReplicatedLog log;
@@ -88,7 +93,10 @@ public final class Replica implements StateMachine {
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
-    outcomes = new Batcher<>(lane, asked -> lane.offload(() -> stored.outcomes(asked)).await());
+    Function<List<Journal.Search>, ListMultimap<Journal.Search, Decision>> search =
+        asked -> lane.offload(() -> stored.outcomes(asked)).await();
+    shortSearches = new Batcher<>(lane, search);
+    longSearches = new Batcher<>(lane, search);
     state = new ShardState(store, keys, locks, () -> log == null ? 0 : log.closedAtRest());
     state.load();
   }
@@ -215,6 +223,13 @@ public final class Replica implements StateMachine {
    */
   public Changes changes(long after, long until, int positionsMax) {
     return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
+  }
+
+  /** The decisions of the commits from that stamp on that have this id. Waits. */
+  List<Decision> committedUnder(CommitId id, long since) {
+    Journal.Search search = new Journal.Search(id, since);
+    boolean recent = since > state.closed() - SHORT_SEARCH_MAX;
+    return (recent ? shortSearches : longSearches).submit(search).await().get(search);
   }
 
   /** Waits. */

@@ -99,7 +99,7 @@ final class SimLane implements Lane {
 
   /** The lane runs between the work and the delivery of its result, as it would beside a thread. */
   private <T> void workOn(Supplier<T> work, Promise<T> result) {
-    long delayMillis = world.random().nextLong(3);
+    long delayMillis = world.random().nextLong(3) + process.workerMillis();
     try {
       T value = work.get();
       schedule(delayMillis, () -> result.complete(value));

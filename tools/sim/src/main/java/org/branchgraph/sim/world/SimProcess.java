@@ -22,6 +22,7 @@ public final class SimProcess {
   private final SimBackground background;
   private UnaryOperator<byte[]> filter = frame -> frame;
   private boolean paused;
+  private long workerMillis;
 
   SimProcess(Host host) {
     this.host = host;
@@ -37,6 +38,15 @@ public final class SimProcess {
     SimLane lane = new SimLane(this, host.address() + "/" + lanes.size());
     lanes.add(lane);
     return lane;
+  }
+
+  /** Makes each piece of work that a lane offloads take so much longer. */
+  public void setWorkerMillis(long millis) {
+    workerMillis = millis;
+  }
+
+  long workerMillis() {
+    return workerMillis;
   }
 
   /** Freezes every lane. Frames and timers pile up, and time goes on. */

@@ -12,14 +12,11 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.fence.Milestone;
-import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Outcomes;
 import org.branchgraph.core.transaction.Gateway;
 
 /** Raises the horizon in the catalog, from where each shard's leader takes it. */
 public final class Horizons {
-  /** The journal says how commits ended, which clients may ask for an hour. */
-  private static final long JOURNAL_KEPT = 2 * 3600 * Stamps.SECOND;
-
   /** Every rise costs each shard a round of pruning, so it goes in steps. */
   private static final int STEPS_PER_RETENTION = 100;
 
@@ -55,7 +52,9 @@ public final class Horizons {
       return;
     }
     long journal =
-        Math.min(horizon, Math.min(ages.ago(JOURNAL_KEPT), decidedEverywhere(poll) - JOURNAL_KEPT));
+        Math.min(
+            horizon,
+            Math.min(ages.ago(Outcomes.KEPT_MIN), decidedEverywhere(poll) - Outcomes.KEPT_MIN));
     gateway
         .catalog()
         .change(

@@ -1,0 +1,125 @@
+package org.branchgraph.sim.traps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/** Whoever keeps asking learns what became of a commit. */
+class ResolveTest {
+  private static final long TIMEOUT_MILLIS = 3000;
+  private static final int QUESTIONS_MAX = 20;
+
+  @Test
+  void aSearchOfTheJournalMayTakeLongerThanTheTimeout() {
+    Stage.play(
+        stage -> {
+          SimTransaction tx = setBoth(stage);
+          long stamp = tx.commit();
+          onAll(stage, ResolveTest::slowWorkers);
+
+          assertThat(keepAsking(tx)).containsExactly(stamp);
+        });
+  }
+
+  @Test
+  void theLogMayTakeLongerThanTheTimeout() {
+    Stage.play(
+        stage -> {
+          SimTransaction tx = setBoth(stage);
+          long stamp = tx.commit();
+          onAll(stage, node -> node.host().setDiskMillis(2500));
+
+          assertThat(keepAsking(tx)).containsExactly(stamp);
+        });
+  }
+
+  @Test
+  void slowShardsSettleWhatADeadGatewayLeft() {
+    Stage.play(
+        stage -> {
+          stage.drop(2, ShardCalls.DECIDE, stage.leftShard);
+          stage.drop(2, ShardCalls.DECIDE, stage.rightShard);
+          setBoth(stage).commit();
+          onAll(stage, ResolveTest::slowWorkers);
+          stage.node(2).crash();
+          stage.world.sleep(30_000);
+
+          assertThat(stage.via(0).strong().number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void anEmptyShardKeepsItsOutcomesForTheRetention() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(3).withRetention(TimeUnit.DAYS.toMillis(1)));
+          SimBranch fork = cluster.client().branch("main").fork("fork");
+          splitAt(cluster, fork, Keys.firstPosition(fork.id()) - 1);
+          SimTransaction tx = fork.weak();
+          tx.set(Keys.ROOT, Map.of("level", 1));
+          long stamp = tx.commit();
+          splitAt(cluster, fork, Keys.firstPosition(fork.id()));
+
+          for (SimNode node : cluster.nodes()) {
+            node.crash();
+            node.host().setClockError(TimeUnit.HOURS.toMillis(3));
+          }
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(180_000);
+
+          assertThat(tx.resolve()).isEqualTo(stamp);
+        });
+  }
+
+  private static void splitAt(SimCluster cluster, SimBranch fork, long position) {
+    int old = cluster.shardOf(fork, Keys.ROOT).getId();
+    SplitRequest split = SplitRequest.newBuilder().setShard(old).setAt(position).build();
+    cluster.client().call(ClusterGrpc.getSplitShardMethod(), split);
+    cluster
+        .world()
+        .await("the split", 20_000, () -> cluster.shardOf(fork, Keys.ROOT).getId() != old);
+    cluster.awaitHealthy();
+  }
+
+  private static SimTransaction setBoth(Stage stage) {
+    SimTransaction tx =
+        stage.cluster.client(stage.node(2)).withTimeout(TIMEOUT_MILLIS).branch(stage.main).weak();
+    List.of(stage.left, stage.right).forEach(id -> tx.set(id, Map.of("level", 1)));
+    return tx;
+  }
+
+  private static void slowWorkers(SimNode node) {
+    Objects.requireNonNull(node.host().process()).setWorkerMillis(2 * TIMEOUT_MILLIS);
+  }
+
+  private static void onAll(Stage stage, Consumer<SimNode> change) {
+    stage.cluster.nodes().forEach(change);
+  }
+
+  private static List<Long> keepAsking(SimTransaction tx) {
+    List<Long> answers = new ArrayList<>();
+    for (int i = 0; i < QUESTIONS_MAX && answers.isEmpty(); i++) {
+      codeOf(() -> answers.add(tx.resolve()));
+    }
+    return answers;
+  }
+}
