@@ -7,7 +7,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
@@ -36,7 +38,8 @@ final class TimeChecks {
 
   private enum Verdict {
     RIGHT,
-    IN_DOUBT,
+    BEHIND,
+    UNANSWERED,
     CUT_OFF
   }
 
@@ -76,7 +79,7 @@ final class TimeChecks {
         }
         switch (verdict.await(deadline, "another node to tell the time")) {
           case RIGHT -> passed = true;
-          case IN_DOUBT ->
+          case BEHIND, UNANSWERED ->
               deadline.backOff(
                   tries, UNAVAILABLE.because("this node is not sure of the time; try again"));
           case CUT_OFF -> {
@@ -94,16 +97,25 @@ final class TimeChecks {
   private Verdict compare() {
     Shard group = catalog.view().get(Table.CATALOG_GROUP, "0");
     List<Member> members = group == null ? List.of() : group.getMembersList();
-    Verdict first = ask(members.stream().map(Member::getNode).toList());
-    if (first == Verdict.RIGHT) {
+    List<String> keepers = members.stream().map(Member::getNode).toList();
+    Verdict first = ask(keepers);
+    if (first != Verdict.UNANSWERED) {
       return first;
     }
     // A node that shares no shard has all that was committed on its own.
     List<String> partners = referrals.partners(catalog.view());
     Verdict second = partners.isEmpty() ? Verdict.RIGHT : ask(partners);
-    return first == Verdict.IN_DOUBT && (partners.isEmpty() || second == Verdict.CUT_OFF)
-        ? first
+    return second == Verdict.UNANSWERED && isCutOffFrom(keepers, partners)
+        ? Verdict.CUT_OFF
         : second;
+  }
+
+  /** On the smaller side of a cut, it does not matter whether the others there answer. */
+  private boolean isCutOffFrom(List<String> keepers, List<String> partners) {
+    Set<String> all = new HashSet<>(keepers);
+    all.addAll(partners);
+    all.remove(rpc.self());
+    return 2 * all.stream().filter(node -> !rpc.reaches(node)).count() > all.size();
   }
 
   /** Goes by the first that knows the time. */
@@ -116,10 +128,7 @@ final class TimeChecks {
       rpc.call(node, CONTROL_SLOT, NOW, Empty.getDefaultInstance(), deadline)
           .onDone(answer -> judge(answer, verdict));
     }
-    if (!others.isEmpty() && verdict.endsBy(deadline)) {
-      return verdict.await();
-    }
-    return others.stream().anyMatch(rpc::reaches) ? Verdict.IN_DOUBT : Verdict.CUT_OFF;
+    return !others.isEmpty() && verdict.endsBy(deadline) ? verdict.await() : Verdict.UNANSWERED;
   }
 
   private void judge(Promise<Int64Value> answer, Promise<Verdict> verdict) {
@@ -129,7 +138,7 @@ final class TimeChecks {
       verdict.complete(Verdict.RIGHT);
     } else if (failure == null && answer.await().getValue() > clock.now() + STANDSTILL_MIN) {
       clock.doubt();
-      verdict.complete(Verdict.IN_DOUBT);
+      verdict.complete(Verdict.BEHIND);
     } else if (failure == null && answer.await().getValue() != 0) {
       verdict.complete(Verdict.RIGHT);
     }

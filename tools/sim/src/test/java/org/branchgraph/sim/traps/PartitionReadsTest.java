@@ -3,6 +3,15 @@ package org.branchgraph.sim.traps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
@@ -23,5 +32,60 @@ class PartitionReadsTest {
           assertThat(read.get(stage.left)).isNotNull();
           assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
         });
+  }
+
+  @Test
+  void aNewClientReadsBesideAFrozenCatalogThatSharesNoShard() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(
+                  world, SimSpec.of(3).withRules(rules -> rules.setReplicas(1).setBalance(false)));
+          SimBranch main = cluster.client().branch("main");
+          SimNode keeper = cluster.leaderOf(CatalogMachine.GROUP);
+          String id =
+              IntStream.range(0, 100)
+                  .mapToObj(i -> "gauge/" + i)
+                  .filter(each -> cluster.leaderOf(cluster.shardOf(main, each).getId()) != keeper)
+                  .findFirst()
+                  .orElseThrow();
+          SimNode holder = cluster.leaderOf(cluster.shardOf(main, id).getId());
+          main.write(tx -> tx.create(id, "Gauge", Map.of()));
+          freeze(keeper);
+          world.sleep(1000);
+
+          assertThat(cluster.client(holder).branch(main).weak().get(id)).isNotNull();
+        });
+  }
+
+  @Test
+  void aNewClientReadsOnTheSmallerSideOfACutWhoseOtherNodeIsFrozen() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(5));
+          SimBranch main = cluster.client().branch("main");
+          world.sleep(3000);
+          SimNode holder = cluster.leaderOf(cluster.shardOf(main, Keys.ROOT).getId());
+          List<String> members =
+              holder.gateway().router().members(cluster.shardOf(main, Keys.ROOT).getId());
+          SimNode other =
+              cluster.nodes().stream()
+                  .filter(node -> !members.contains(node.address()))
+                  .findFirst()
+                  .orElseThrow();
+          cluster.isolate(List.of(holder, other));
+          freeze(other);
+          world.sleep(10_000);
+          SimTransaction read = cluster.client(holder).branch(main).weak();
+
+          assertThat(read.get(Keys.ROOT)).isNotNull();
+          assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
+        });
+  }
+
+  private static void freeze(SimNode node) {
+    Objects.requireNonNull(node.host().process()).pause();
   }
 }
