@@ -298,6 +298,7 @@ class Conversation:
         last.snapshot_unseen = not self.snapshot_seen
         if last.HasField("commit"):
             last.commit.own_last = self._route.own_last
+            last.commit.id_is_new = True
             last.commit.id.client = self._route.nodes.client_id
             last.commit.id.sequence = next(self._route.nodes.sequence)
             last.commit.id.sent = session.cluster_now

@@ -218,7 +218,7 @@ final class Conversation {
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
       }
       if (request.hasCommit()) {
-        database.nameCommit(request.getCommitBuilder().setOwnLast(route.ownLast()).getIdBuilder());
+        database.nameCommit(request.getCommitBuilder().setOwnLast(route.ownLast()));
       }
       target.send(new Piece(target.node(), request, deadline(request, whole), last));
     }

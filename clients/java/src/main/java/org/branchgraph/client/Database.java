@@ -24,7 +24,7 @@ import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ChangeFields;
-import org.branchgraph.api.CommitId;
+import org.branchgraph.api.Commit;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.MergeProgress;
@@ -324,8 +324,8 @@ public final class Database implements AutoCloseable {
     return sequence.incrementAndGet();
   }
 
-  void nameCommit(CommitId.Builder id) {
-    id.setClient(clientId).setSequence(nextSequence());
+  void nameCommit(Commit.Builder commit) {
+    commit.setIdIsNew(true).getIdBuilder().setClient(clientId).setSequence(nextSequence());
   }
 
   private static BranchName named(String name) {

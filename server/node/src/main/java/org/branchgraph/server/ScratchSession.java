@@ -66,7 +66,7 @@ final class ScratchSession implements StreamObserver<Replies> {
   void commit(Request.Builder... steps) {
     long number = numbers.incrementAndGet();
     CommitId.Builder id = CommitId.newBuilder().setClient(client).setSequence(number).setSent(now);
-    steps[steps.length - 1].getCommitBuilder().setId(id);
+    steps[steps.length - 1].getCommitBuilder().setId(id).setIdIsNew(true);
     for (Request.Builder step : steps) {
       Reply reply = ask(step.setTransaction(number));
       if (reply.hasProblem()) {

@@ -8,6 +8,7 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
+import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.graph.Keys;
@@ -147,11 +148,22 @@ public final class SimCluster {
 
   /** The shard that holds the branch's own records of the entity. */
   public ShardStatus shardOf(SimBranch branch, String id) {
-    long position = Keys.position(branch.id(), Keys.header(id));
+    return shardAt(Keys.position(branch.id(), Keys.header(id)));
+  }
+
+  public ShardStatus shardAt(long position) {
     return status().getShardsList().stream()
         .filter(shard -> shard.getFrom() <= position && position < shard.getTo())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Moves the position, and the rest of its shard, to a new shard. */
+  public void splitAt(long position) {
+    int old = shardAt(position).getId();
+    SplitRequest split = SplitRequest.newBuilder().setShard(old).setAt(position).build();
+    client().call(ClusterGrpc.getSplitShardMethod(), split);
+    world.await("the split", 20_000, () -> shardAt(position).getId() != old);
   }
 
   /** Any node that does not lead the catalog. */

@@ -1,7 +1,9 @@
 package org.branchgraph.core.shard;
 
 import com.google.protobuf.UnknownFieldSet;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Stamps;
 
 /** One try at a commit. A new one starts only when the last is known to have failed. */
@@ -18,6 +20,12 @@ public record Attempt(CommitId id, int number) {
    */
   public static int beforeFirstOf(Claim claim) {
     return Long.hashCode(claim.getOwner()) >>> 2;
+  }
+
+  /** The place in the layer whose shard sees all commits that have this id checked. */
+  public static long positionOf(CommitId id, int layer) {
+    long hash = HashCommon.murmurHash3(id.getClient() + id.getSequence());
+    return Keys.firstPosition(layer) | (hash >>> Integer.SIZE);
   }
 
   static Attempt of(CommitRequest request) {

@@ -1,7 +1,6 @@
 package org.branchgraph.core.shard;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
@@ -210,6 +209,9 @@ final class Leader {
   private Locks.@Nullable Hold obstacle(
       CommitRequest request, Footprint footprint, Validation validation) {
     replica.requireHolds(footprint);
+    if (request.hasIdPosition()) {
+      replica.requireHolds(request.getIdPosition());
+    }
     replica.requireLive(request.getLayer());
     requirePermitted(request);
     LayerHolds.requireWritable(state.layer(request.getLayer()));
@@ -248,7 +250,8 @@ final class Leader {
     }
   }
 
-  private void requireWelcome(CommitRequest request) {
+  /** Throws if its id, its attempt or its time rules the commit out, or there is no room. */
+  void requireWelcome(CommitRequest request) {
     CommitId id = request.getId();
     int refused = fates.refusedUpTo(id);
     if (refused == Attempt.ALL || id.getSent() + Attempt.ADMISSION_WINDOW < proposer.now()) {
@@ -259,11 +262,11 @@ final class Leader {
       throw LOCKED.because("the commit reached its shard too late; try again");
     } else if ((request.getParticipantsCount() > 0 || request.getOperationsCount() > 0)
         && preparedAt(Attempt.of(request)) != 0) {
-      throw reused();
+      throw IdChecks.reused();
     } else if (state.prepares.of(id).stream()
         .anyMatch(
             other -> other.getRequest().getClaim().getOwner() != request.getClaim().getOwner())) {
-      throw reused();
+      throw IdChecks.reused();
     }
     proposer.requireRoom();
     if (request.getParticipantsCount() > 0
@@ -277,10 +280,6 @@ final class Leader {
   private long preparedAt(Attempt attempt) {
     Prepares.Undecided applied = state.prepares.get(attempt);
     return applied == null ? preparing.getOrDefault(attempt, 0L) : applied.prepared().getStamp();
-  }
-
-  private static Failure reused() {
-    return INVALID_ARGUMENT.because("another commit has the same id; give each its own");
   }
 
   private static Command command(CommitRequest request, long stamp, Map<ByteString, Version> sums) {
@@ -326,7 +325,7 @@ final class Leader {
   /** A lower stamp was decided for an earlier commit with the same id. */
   private void requireFits(Decision decision, Attempt attempt) {
     if (decision.getStamp() != 0 && decision.getStamp() < preparedAt(attempt)) {
-      throw reused();
+      throw IdChecks.reused();
     }
   }
 

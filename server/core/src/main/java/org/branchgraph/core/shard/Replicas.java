@@ -38,6 +38,7 @@ public final class Replicas {
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Headroom headroom;
   private final Recovery recovery;
+  private final IdChecks idChecks;
   private LongConsumer tokenCheck = token -> {};
 
   public Replicas(
@@ -59,8 +60,10 @@ public final class Replicas {
     this.listener = listener;
 
     router.findReplicasWith(replicas::get);
+    Outcomes outcomes = new Outcomes(router);
+    recovery = new Recovery(rpc.lane(), clock, outcomes);
+    idChecks = new IdChecks(rpc.lane(), outcomes);
     serve();
-    recovery = new Recovery(rpc.lane(), clock, new Outcomes(router));
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
   }
 
@@ -94,7 +97,9 @@ public final class Replicas {
           Leader leader = replica.requireLeader();
 
           headroom.admit(replica.log(), request);
-          return leader.commit(request);
+          return request.hasIdPosition()
+              ? rpc.lane().spawn(() -> idChecks.commit(replica, request))
+              : leader.commit(request);
         });
     serveChange(
         ShardCalls.DECIDE,

@@ -33,6 +33,7 @@ public record Writes(ByteString records, List<Version> contents) {
         .clearUnpackedWrites()
         .clearReads()
         .clearChecks()
+        .clearIdPosition()
         .clearOperations();
   }
 

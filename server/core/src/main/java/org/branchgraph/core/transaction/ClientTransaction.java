@@ -246,6 +246,9 @@ final class ClientTransaction {
       open.follow(commit.getOwnLast());
       views.awaitPast(id.getSent(), open.deadline());
       open.actFor(caller);
+      if (!commit.getIdIsNew()) {
+        open.checkId();
+      }
     }
     if (late && edits > 0 && ++lateCommits > LATE_COMMITS_MAX) {
       throw UNAVAILABLE.because("the commit took too long to reach its node; try again");

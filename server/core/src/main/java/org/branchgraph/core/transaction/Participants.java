@@ -40,6 +40,9 @@ final class Participants {
     if (whole.getStage() != 0) {
       map.shardsOf(layer).forEach(shard -> partOf.apply(shard.getId()).setStage(whole.getStage()));
     }
+    if (whole.hasIdPosition()) {
+      partOf.apply(map.shardAt(whole.getIdPosition()).getId()).setIdPosition(whole.getIdPosition());
+    }
     whole.getChecksList().forEach(check -> holderOf.apply(check.getKey()).addChecks(check));
     splitRecords(map, whole, partOf);
     whole.getContentsList().forEach(each -> holderOf.apply(each.getKey()).addContents(each));

@@ -29,6 +29,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.view.View;
@@ -59,6 +60,7 @@ public final class Transaction extends Bag.Member {
   private final Kind kind;
   private final long beganAt;
   private @Nullable Claim claim;
+  private boolean checksId;
   private final Snapshot snapshot;
   private final List<Plan.Step> steps = new ArrayList<>(2);
   private @Nullable Rescues rescues;
@@ -347,6 +349,11 @@ public final class Transaction extends Bag.Member {
     author = caller;
   }
 
+  /** Has the commit refused if another has its id. */
+  void checkId() {
+    checksId = true;
+  }
+
   /** Has it commit above a commit that its client made while it was open. */
   void follow(long ownLast) {
     if (ownLast != begin.getOwnLast()) {
@@ -385,6 +392,9 @@ public final class Transaction extends Bag.Member {
         .setId(id)
         .setAfter(Math.max(after(), Math.max(snapshot.stamp(), basis.stamp())))
         .setClaim(claim());
+    if (checksId) {
+      request.setIdPosition(Attempt.positionOf(id, layers.id()));
+    }
     basis.addTo(request);
     if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {
       request.addReads(strong.reads());

@@ -45,6 +45,7 @@ public final class SimClient {
   private long timeoutMillis = 10_000;
   private long sequence;
   private boolean patient;
+  private boolean idsChecked;
   private @Nullable Connection connection;
 
   public SimClient(World world, List<? extends Server> servers, String token) {
@@ -64,6 +65,14 @@ public final class SimClient {
   /** Whether its next connections let nodes gather its requests. Every other seed starts so. */
   public SimClient withPatience(boolean allowed) {
     patient = allowed;
+    return this;
+  }
+
+  /**
+   * Whether it leaves the check of its commits' ids to the shards, as a plain gRPC program does.
+   */
+  public SimClient withIdsChecked(boolean checked) {
+    idsChecked = checked;
     return this;
   }
 
@@ -166,6 +175,10 @@ public final class SimClient {
 
   long timeoutMillis() {
     return timeoutMillis;
+  }
+
+  boolean hasIdsChecked() {
+    return idsChecked;
   }
 
   long nextNumber() {

@@ -179,6 +179,7 @@ public final class SimTransaction implements Edits {
             .setCommit(
                 Commit.newBuilder()
                     .setId(resolve.getId())
+                    .setIdIsNew(!client.hasIdsChecked())
                     .setOwnLast(client.lastCommit(begin.getBranch()))),
         deadline);
   }

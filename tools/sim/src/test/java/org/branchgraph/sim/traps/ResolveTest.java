@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.Seeds;
@@ -73,11 +71,13 @@ class ResolveTest {
           SimCluster cluster =
               SimCluster.start(world, SimSpec.of(3).withRetention(TimeUnit.DAYS.toMillis(1)));
           SimBranch fork = cluster.client().branch("main").fork("fork");
-          splitAt(cluster, fork, Keys.firstPosition(fork.id()) - 1);
+          cluster.splitAt(Keys.firstPosition(fork.id()) - 1);
+          cluster.awaitHealthy();
           SimTransaction tx = fork.weak();
           tx.set(Keys.ROOT, Map.of("level", 1));
           long stamp = tx.commit();
-          splitAt(cluster, fork, Keys.firstPosition(fork.id()));
+          cluster.splitAt(Keys.firstPosition(fork.id()));
+          cluster.awaitHealthy();
 
           for (SimNode node : cluster.nodes()) {
             node.crash();
@@ -88,16 +88,6 @@ class ResolveTest {
 
           assertThat(tx.resolve()).isEqualTo(stamp);
         });
-  }
-
-  private static void splitAt(SimCluster cluster, SimBranch fork, long position) {
-    int old = cluster.shardOf(fork, Keys.ROOT).getId();
-    SplitRequest split = SplitRequest.newBuilder().setShard(old).setAt(position).build();
-    cluster.client().call(ClusterGrpc.getSplitShardMethod(), split);
-    cluster
-        .world()
-        .await("the split", 20_000, () -> cluster.shardOf(fork, Keys.ROOT).getId() != old);
-    cluster.awaitHealthy();
   }
 
   private static SimTransaction setBoth(Stage stage) {

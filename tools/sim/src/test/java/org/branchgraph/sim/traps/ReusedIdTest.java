@@ -8,10 +8,11 @@ import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client breaks the rule that each commit has an id of its own. */
 class ReusedIdTest {
@@ -38,7 +39,6 @@ class ReusedIdTest {
   }
 
   @Test
-  @ExpectedToFail("no shard sees both, so both take effect and resolving names only one")
   void twoCommitsThatDoNotMeetAreNotBothAcknowledged() {
     Stage.playOnce(
         stage -> {
@@ -46,6 +46,39 @@ class ReusedIdTest {
           assertThat(commit(stage, 0, id, "a", stage.left).await()).isPositive();
 
           assertThat(commit(stage, 1, id, "b", stage.right).await()).isZero();
+          assertThat(stage.main.strong().number(stage.right, "b")).isZero();
+        });
+  }
+
+  @Test
+  void twoCommitsAtOnceAreNotBothAcknowledged() {
+    Stage.play(
+        stage -> {
+          CommitId id = someId(stage);
+          Promise<Long> first = commit(stage, 0, id, "a", stage.left);
+          stage.world.sleep(stage.world.random().nextInt(6));
+          Promise<Long> second = commit(stage, 1, id, "b", stage.right);
+
+          assertThat(List.of(first.await(), second.await())).contains(0L);
+        });
+  }
+
+  @Test
+  void anIdIsRememberedThroughSplitsAndRestarts() {
+    Stage.play(
+        stage -> {
+          CommitId id = someId(stage);
+          assertThat(commit(stage, 0, id, "a", stage.left).await()).isPositive();
+
+          stage.cluster.splitAt(Attempt.positionOf(id, stage.main.id()));
+          stage.cluster.awaitHealthy();
+          stage.cluster.nodes().forEach(SimNode::crash);
+          stage.cluster.nodes().forEach(SimNode::start);
+          stage.cluster.awaitHealthy();
+
+          assertThat(commit(stage, 1, id, "b", stage.right).await()).isZero();
+          CommitId next = id.toBuilder().setSequence(2).build();
+          assertThat(commit(stage, 1, next, "b", stage.right).await()).isPositive();
         });
   }
 

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Lane;
@@ -178,14 +176,7 @@ final class Stage {
 
   /** Moves the entity to a new shard, by splitting its shard just below it. */
   void splitOff(String id) {
-    int old = cluster.shardOf(main, id).getId();
-    SplitRequest split =
-        SplitRequest.newBuilder()
-            .setShard(old)
-            .setAt(Keys.position(main.id(), Keys.header(id)))
-            .build();
-    cluster.client().call(ClusterGrpc.getSplitShardMethod(), split);
-    world.await("the split", 20_000, () -> cluster.shardOf(main, id).getId() != old);
+    cluster.splitAt(Keys.position(main.id(), Keys.header(id)));
   }
 
   /** An id with this prefix that lies in the left half, 0, or the right one, 1. */
