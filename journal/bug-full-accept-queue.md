@@ -1,11 +1,18 @@
-# A full accept queue passes for a partition
+# A full accept queue passed for a partition
 
 **Found by.** A model, testing independently.
 
-**How it showed.** With 599 peers dialling a frozen node, their dials timed out, and they took it for cut off. A weak read may then be served stale in a connected cluster. Its age says so.
+**How it showed.** With 599 peers dialling a frozen node, their dials timed out, and they took it for cut off. A weak read could then be served stale in a connected cluster. Its age said so.
 
-**Cause.** A kernel whose accept queue is full drops a dial without an answer, just as a cut does.
+**Cause.** A kernel whose accept queue is full drops a dial without an answer, just as a cut does. The peers filled that queue themselves: each of their lanes dialled, and again every 10 s, and a closed connection keeps its place.
 
-**Still open.** A dial to a closed port of that host would get an answer, but so it does through a firewall that cuts only the peers' port, and then no weak read would be served in such a partition. A higher `net.core.somaxconn` moves the limit.
+**Fix.** One dial to a peer goes ahead, and the others wait for its handshake (`Approach`). It stays open for as long as the peer is silent, and is probed every second. While the peer's kernel answers those probes, no failed dial counts as a cut.
+Further dials go at doubling intervals, in case a proxy holds the first.
 
-**Tests.** `TransportTest.aFrozenPeerWhoseAcceptQueueIsFullIsStillInReach`, marked as expected to fail.
+**Still open.** A node whose first dial meets a queue that others have filled gets nothing back. It sends the same packets and receives the same none as in a cut, so the two cannot be told apart from the dial.
+Other nodes cannot tell it either, since their reaching the peer is just what a partial cut looks like. A dial to a closed port would be answered, but so it is through a firewall that cuts only the peers' port.
+With Linux's default of 4,096 places, 600 peers now need about ten minutes of a freeze to fill the queue, and each of them is by then proof against it.
+
+**Cost.** Dials that overlap take the time of two handshakes.
+
+**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds`. The open case is marked beside it.

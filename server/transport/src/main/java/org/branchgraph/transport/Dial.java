@@ -3,6 +3,7 @@ package org.branchgraph.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.IoEventLoop;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
@@ -18,31 +19,87 @@ final class Dial implements TlsSocket.User {
   /** Shorter than the kernel's first retry, so that a healed partition is crossed within it. */
   private static final int CONNECT_MILLIS_MAX = 800;
 
+  interface Opener {
+    TlsSocket open(Dial dial) throws IOException;
+  }
+
   private final IoEventLoop loop;
   private final Links links;
   private final Connection connection;
+  private final Opener opener;
   private @Nullable TlsSocket socket;
   private @Nullable Future<?> timeout;
+
+  /** Present while this goes ahead of the others to its peer. */
+  private @Nullable Approach approach;
+
   private boolean connected;
   private boolean introduced;
+  private boolean givenUp;
 
-  Dial(IoEventLoop loop, Links links, Connection connection) {
+  Dial(IoEventLoop loop, Links links, Connection connection, Opener opener) {
     this.loop = loop;
     this.links = links;
     this.connection = connection;
+    this.opener = opener;
+  }
+
+  String node() {
+    return connection.node();
+  }
+
+  void connect() {
+    try {
+      opener.open(this).attach(loop);
+    } catch (IOException e) {
+      closed();
+    }
+  }
+
+  void goAhead(Approach others) {
+    approach = others;
+    connect();
+  }
+
+  void leaveApproach() {
+    approach = null;
+    if (givenUp) {
+      allow(0, socket()::close);
+    }
+  }
+
+  boolean isConnected() {
+    return connected;
+  }
+
+  void noteReach(boolean reached) {
+    links.noteReach(node(), reached);
+  }
+
+  /** Tells the lane that its frames are lost. The socket, if there is one, stays open. */
+  void giveUp() {
+    givenUp = true;
+    try {
+      links.loop().execute(connection::closed);
+    } catch (RejectedExecutionException stopping) {
+      // Nobody is left to tell.
+    }
   }
 
   @Override
   public void attached(TlsSocket dialled) {
     socket = dialled;
-    allow(CONNECT_MILLIS_MAX);
+    allow(CONNECT_MILLIS_MAX, dialled::close);
   }
 
   @Override
   public void connected() {
     connected = true;
-    links.noteReach(connection.node(), true);
-    allow(Transport.HANDSHAKE_MILLIS_MAX);
+    noteReach(true);
+    if (approach != null) {
+      approach.connected();
+    }
+    allow(Transport.HANDSHAKE_MILLIS_MAX, this::overdue);
   }
 
   @Override
@@ -56,28 +113,43 @@ final class Dial implements TlsSocket.User {
   }
 
   @Override
-  public void fill(ByteBuffer bytes) {
-    links.hello().write(bytes);
+  public void fill(ByteBuffer bytes) throws IOException {
     introduced = true;
-    cancelTimeout();
-    socket().handOver(links.loop(), () -> connection);
+    if (approach != null) {
+      approach.answered();
+    }
+    if (!givenUp) {
+      Sockets.probeSeldom(socket().fd());
+      links.hello().write(bytes);
+      cancelTimeout();
+      socket().handOver(links.loop(), () -> connection);
+    }
   }
 
   /** Also if no socket could be made. */
   @Override
   public void closed() {
     cancelTimeout();
-    links.noteReach(connection.node(), connected);
-    try {
-      links.loop().execute(connection::closed);
-    } catch (RejectedExecutionException stopping) {
-      // Nobody is left to tell.
+    if (!givenUp) {
+      noteReach(connected || (approach != null && approach.isHeard()));
+      giveUp();
+    }
+    if (approach != null) {
+      approach.closed(this);
     }
   }
 
-  private void allow(long millis) {
+  private void overdue() {
+    if (approach == null) {
+      socket().close();
+    } else {
+      giveUp();
+    }
+  }
+
+  private void allow(long millis, Runnable then) {
     cancelTimeout();
-    timeout = loop.schedule(socket()::close, millis, MILLISECONDS);
+    timeout = loop.schedule(then, millis, MILLISECONDS);
   }
 
   private void cancelTimeout() {

@@ -39,14 +39,22 @@ final class Sockets {
         });
   }
 
-  /** From the node's own address, so that a firewall can tell the nodes of one host apart. */
+  /**
+   * From the node's own address, so that a firewall can tell the nodes of one host apart. While it
+   * is idle, the peer's kernel is probed every second, until {@link #probeSeldom}.
+   */
   static Socket connecting(InetSocketAddress self, InetSocketAddress remote) throws IOException {
     return open(
         socket -> {
+          socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, 1);
           socket.setIntOpt(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
           socket.bind(new InetSocketAddress(self.getAddress(), 0));
           socket.connect(resolved(remote));
         });
+  }
+
+  static void probeSeldom(Socket socket) throws IOException {
+    socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, KEEPALIVE_SECONDS);
   }
 
   static void close(Socket socket) {
@@ -74,7 +82,7 @@ final class Sockets {
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
-      socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      probeSeldom(socket);
       socket.setIntOpt(IPPROTO_TCP, TCP_KEEPINTVL, 1);
       socket.setIntOpt(IPPROTO_TCP, TCP_USER_TIMEOUT, SILENCE_MILLIS_MAX);
       setup.apply(socket);

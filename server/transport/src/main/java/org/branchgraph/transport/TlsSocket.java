@@ -59,7 +59,7 @@ final class TlsSocket implements EpollIoHandle {
     boolean hasBytes();
 
     /** Puts in as much as it has to send, or as fits. */
-    void fill(ByteBuffer bytes);
+    void fill(ByteBuffer bytes) throws IOException;
 
     /** Called once, and nothing after it. */
     void closed();

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,10 @@ public final class Transport implements AutoCloseable {
   private final Executor lookups =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
   private final Map<Traffic, PeerNetwork> networks = new EnumMap<>(Traffic.class);
+
+  /** By peer. It belongs to the loop for handshakes. */
+  private final Map<String, Approach> approaches = new HashMap<>();
+
   private final Runnable startAccepting;
   private volatile LongSupplier cluster = () -> 0;
 
@@ -143,25 +148,37 @@ public final class Transport implements AutoCloseable {
   }
 
   void dial(Links links, Connection connection, long pauseMillis) {
-    Dial dial = new Dial(handshakes, links, connection);
     // A slow name server must not hold up the other dials.
     Executor later = CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS, lookups);
     CompletableFuture.supplyAsync(
             () -> resolve(connection.node()), pauseMillis > 0 ? later : lookups)
-        .whenCompleteAsync((remote, malformed) -> connect(remote, dial), handshakes);
+        .whenCompleteAsync(
+            (remote, malformed) ->
+                approach(new Dial(handshakes, links, connection, dial -> connect(remote, dial))),
+            handshakes);
   }
 
-  private void connect(@Nullable InetSocketAddress remote, Dial dial) {
-    try {
-      if (remote == null) {
-        throw new UnknownHostException();
-      }
-      Socket socket = Sockets.connecting(address, remote);
-      new TlsSocket(socket, certificates.newClientEngine(), remote.toString(), dial)
-          .attach(handshakes);
-    } catch (IOException e) {
-      dial.closed();
+  private void approach(Dial dial) {
+    approaches.computeIfAbsent(dial.node(), this::newApproach).add(dial);
+  }
+
+  private Approach newApproach(String node) {
+    return new Approach(
+        handshakes,
+        unserved -> {
+          approaches.remove(node);
+          if (!handshakes.isShuttingDown()) {
+            unserved.forEach(dial -> handshakes.execute(() -> approach(dial)));
+          }
+        });
+  }
+
+  private TlsSocket connect(@Nullable InetSocketAddress remote, Dial dial) throws IOException {
+    if (remote == null) {
+      throw new UnknownHostException();
     }
+    Socket socket = Sockets.connecting(address, remote);
+    return new TlsSocket(socket, certificates.newClientEngine(), remote.toString(), dial);
   }
 
   private static InetSocketAddress resolve(String node) {

@@ -64,8 +64,11 @@ class TransportTest {
       loops = Stream.generate(group::next).limit(lanes).toList();
       transport =
           new Transport(address, Certificates.load(certificates), loops, budget, handshakesMax);
-      transport.open(() -> cluster);
       transport.network().listen(this);
+    }
+
+    void open() {
+      transport.open(() -> cluster);
     }
 
     void close() {
@@ -203,8 +206,45 @@ class TransportTest {
   }
 
   @Test
-  @ExpectedToFail("a kernel whose accept queue is full drops dials, just as a cut does")
-  void aFrozenPeerWhoseAcceptQueueIsFullIsStillInReach() throws Exception {
+  void aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    InetAddress host = InetAddress.getLoopbackAddress();
+    String address;
+    try (var frozen = new ServerSocket(0, 1, host)) {
+      address = host.getHostAddress() + ":" + frozen.getLocalPort();
+      for (int round = 0; round < 3; round++) {
+        for (int lane = 0; lane < LANES; lane++) {
+          a.transport.network().sendToLane(address, lane, new byte[1]);
+        }
+        for (int lane = 0; lane < LANES; lane++) {
+          a.losses.take();
+          assertThat(a.transport.network().reaches(address)).isTrue();
+        }
+      }
+    }
+
+    while (a.transport.network().reaches(address)) {
+      a.send(address, (byte) 1);
+      a.losses.take();
+    }
+  }
+
+  @Test
+  void aPeerThatWakesAfterItsDialsWereGivenUpGetsTheNextFrames() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    Peer b = new Peer(freeAddress("127.0.0.1"), issue("one"), LANES, HANDSHAKES_MAX);
+    peers.add(b);
+    a.send(b.address(), (byte) 1);
+    a.losses.take();
+    b.open();
+    a.send(b.address(), (byte) 2);
+
+    assertThat(b.frames.take()).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedToFail("nothing comes back from a peer whose queue is full, just as in a cut")
+  void aFrozenPeerWhoseAcceptQueueOthersFilledBeforeTheFirstDialIsInReach() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     InetAddress host = InetAddress.getLoopbackAddress();
     try (var frozen = new ServerSocket(0, 1, host);
@@ -416,6 +456,7 @@ class TransportTest {
   private Peer start(Path certificates, String address, int lanes, int handshakesMax)
       throws IOException {
     peers.add(new Peer(address, certificates, lanes, handshakesMax));
+    peers.getLast().open();
     return peers.getLast();
   }
 
