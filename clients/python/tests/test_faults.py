@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from threading import Event
+from typing import Any
 
 import pytest
 from cluster import Cluster, eventually
@@ -13,6 +14,7 @@ from reading import props
 from branchgraph import Branch, Database, OutcomeUnknown, Unavailable, _changes, connect
 from branchgraph._nodes import Attempts
 from branchgraph._session import STAYS, Waiter
+from branchgraph.v1.branches_pb2 import Tag
 from branchgraph.v1.changes_pb2 import Ticket
 
 
@@ -190,6 +192,25 @@ def test_a_deletion_of_unknown_outcome_spares_the_next_branch_of_that_name(
 
     assert eventually(unknown.value.resolve, OutcomeUnknown) is None
     assert name in names(other)
+
+
+def test_an_id_that_the_caller_gave_is_left_open_for_its_repeat(
+    db: Database, branch: Branch
+) -> None:
+    tag = Tag(branch=branch.name, name="again", request_id=7)
+    send = Attempts.send
+
+    def lose_the_change(attempts: Attempts, method: str, *rest: Any) -> Any:
+        if method != "Branches/CreateTag":
+            return send(attempts, method, *rest)
+        attempts.unanswered = True
+        raise Unavailable("the node was lost")
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises((OutcomeUnknown, Unavailable)):
+        patch.setattr(Attempts, "send", lose_the_change)
+        db.call("Branches/CreateTag", tag, Tag)
+
+    assert db.call("Branches/CreateTag", tag, Tag).stamp == branch.tags()["again"]
 
 
 @contextmanager

@@ -67,7 +67,8 @@ def make(
 ) -> M:
     attempts = Attempts(nodes, timeout)
     sent: Any = copy.copy(request)
-    sent.request_id = sent.request_id or secrets.randbits(64)
+    given = sent.request_id
+    sent.request_id = given or secrets.randbits(64)
     sent.ticket.CopyFrom(_begin(attempts))
     change = Change(nodes, sent.request_id, sent.ticket.version)
     try:
@@ -79,8 +80,9 @@ def make(
                     raise Unavailable("others keep changing the same thing; try again") from None
             sent.ticket.CopyFrom(_begin(attempts))
     except Error as error:
+        # Asking would spend the id, and a caller who chose it may send it again.
         if isinstance(error, OutcomeUnknown) or (
-            attempts.unanswered and not change.is_void(attempts)
+            attempts.unanswered and (given or not change.is_void(attempts))
         ):
             raise change.unknown(error) from None
         raise

@@ -38,8 +38,10 @@ record CatalogChange(Database database, long id, long firstVersion) {
         ticket = begin(database, attempts);
       }
     } catch (BranchgraphException e) {
+      // Asking would spend the id, and a caller who chose it may send it again.
       boolean unknown =
-          e instanceof OutcomeUnknownException || (unanswered.get() && !change.isVoid(attempts));
+          e instanceof OutcomeUnknownException
+              || (unanswered.get() && (given != 0 || !change.isVoid(attempts)));
       throw unknown ? change.unknown(e) : e;
     }
   }

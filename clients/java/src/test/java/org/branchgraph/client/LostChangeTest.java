@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 /** A node that loses its first answer, and refuses all later calls. */
 class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   private final AtomicInteger calls = new AtomicInteger();
+  private final AtomicInteger questions = new AtomicInteger();
   private volatile String refusal = "UNAVAILABLE";
   private volatile @Nullable Long resolution;
   private final List<BranchName> copies = new CopyOnWriteArrayList<>();
@@ -50,6 +51,7 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
 
     @Override
     public void resolveChange(ResolveChangeRequest request, StreamObserver<ChangeOutcome> reply) {
+      questions.incrementAndGet();
       Long stamp = resolution;
       if (stamp == null || request.getRequestId() != copies.get(0).getRequestId()) {
         fail(reply);
@@ -97,6 +99,17 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
 
     assertThatThrownBy(() -> db.deleteBranch("wet")).isInstanceOf(NotFoundException.class);
     assertThat(copies).hasSize(2).containsOnly(copies.get(0));
+  }
+
+  @Test
+  void anIdThatTheCallerGaveIsLeftOpenForItsRepeat() {
+    refusal = "DENIED";
+    resolution = 0L;
+    var request = BranchName.newBuilder().setName("wet").setRequestId(7).build();
+
+    assertThatThrownBy(() -> db.call(BranchesGrpc.getDeleteBranchMethod(), request))
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThat(questions).hasValue(0);
   }
 
   @Test
