@@ -352,3 +352,6 @@ called that an old disk. Its seeds and its assertion are the same.
 
 `OperatorTest` gave the fourteen copies that follow a revival one minute in all. They are made in turn, and took 22 to 28 s in 18 runs on free cores. The test failed there in three runs of the whole suite on a starved machine,
 and in none of 35 runs alone. It now gives each further replica that minute, and prints `status` if one stalls. The failed runs kept no logs, so that they were only slow is an inference.
+
+A second reader found that looser: a refill thirty times slower would pass. So `RefillAfterRevivalTest` now holds the same scene to the one minute, in virtual time. The longest of 120 seeds took 20.6 s.
+The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as strict as before, and `MirrorFreshnessTest` looser only for a client whose first read follows the cut, which is now told the greatest age.
