@@ -17,6 +17,7 @@ import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,8 +48,9 @@ import org.branchgraph.storage.RocksStore;
  * data/rebuilt/     the store that is to replace a damaged one
  * data/damaged/     damaged stores, until the replicas that they held are whole again
  * data/only-copy    present while it has the only replica of some group, which no peer could refill
+ * data/history      the cluster and its count of revivals, for {@link SetAsideFolders}
  * scratch/          present while the node warms up; nothing in it matters
- * set-aside-*       data that was distrusted, and why; only an operator deletes it
+ * set-aside-*       data that was distrusted or that a revival left behind, and why
  * </pre>
  */
 final class DataFolder implements AutoCloseable {
@@ -61,6 +63,9 @@ final class DataFolder implements AutoCloseable {
   private static final String DESCRIPTION = "node.properties";
   private static final String SET_ASIDE = "set-aside-";
   private static final String STOPPING = "stopping";
+  private static final String DISTRUSTED = "distrusted";
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   /** A node whose folder was replaced while it ran marks its stop in the new one. */
   private static final Set<String> PRESENT_BEFORE_FIRST_START =
@@ -211,7 +216,7 @@ final class DataFolder implements AutoCloseable {
     delete(damagedStores());
   }
 
-  private static void delete(Path folder) throws IOException {
+  static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -254,7 +259,19 @@ final class DataFolder implements AutoCloseable {
     return !setAside().isEmpty();
   }
 
-  private List<Path> setAside() throws IOException {
+  /** An empty one, but for the reason. */
+  Path newSetAside(String reason) throws IOException {
+    Path folder = Files.createDirectory(nextSetAside(), OWNER_ONLY);
+    Files.writeString(folder.resolve(DISTRUSTED), reason + "\n", CREATE, WRITE, SYNC);
+    Disk.syncFolder(dir);
+    return folder;
+  }
+
+  private Path nextSetAside() {
+    return dir.resolve(SET_ASIDE + System.currentTimeMillis());
+  }
+
+  List<Path> setAside() throws IOException {
     try (Stream<Path> files = Files.list(dir)) {
       return files.filter(file -> file.getFileName().toString().startsWith(SET_ASIDE)).toList();
     }
@@ -320,10 +337,9 @@ final class DataFolder implements AutoCloseable {
   private void prepareData() throws IOException {
     if (Files.exists(distrustMark())) {
       // One rename takes the store and the logs together; neither is of use without the other.
-      Files.move(data(), dir.resolve(SET_ASIDE + System.currentTimeMillis()), ATOMIC_MOVE);
+      Files.move(data(), nextSetAside(), ATOMIC_MOVE);
     }
-    Files.createDirectories(
-        data(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Files.createDirectories(data(), OWNER_ONLY);
     if (Files.exists(rebuiltStore()) && !Files.exists(store())) {
       adoptRebuiltStore();
     }
@@ -334,7 +350,7 @@ final class DataFolder implements AutoCloseable {
     Disk.syncFolder(dir.resolve(".."));
   }
 
-  private Path data() {
+  Path data() {
     return dir.resolve("data");
   }
 
@@ -363,7 +379,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   private Path distrustMark() {
-    return data().resolve("distrusted");
+    return data().resolve(DISTRUSTED);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.cluster.SetAside;
 import org.branchgraph.core.node.Host;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record Machinery(
     Transport transport,
     RocksStore store,
+    SetAside setAside,
     RaftReplication replication,
     Lanes lanes,
     HeapBudget heap)
@@ -58,7 +60,8 @@ record Machinery(
     var replication =
         new RaftReplication(
             new LocalFolder(folder.log(), tally, folder.holdsOnlyCopy()), wires, store, alarms);
-    return new Machinery(transport, store, replication, lanes, heap);
+    return new Machinery(
+        transport, store, new SetAsideFolders(folder, store), replication, lanes, heap);
   }
 
   /** Makes the node, whose peers are accepted from now on. */
@@ -74,6 +77,7 @@ record Machinery(
         lanes.all(),
         heap,
         store,
+        setAside,
         replication,
         () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
         new SecureRandom());

@@ -94,6 +94,7 @@ public final class SimNode implements Server {
                 lanes,
                 new HeapBudget(heapBytes),
                 host.store(),
+                host.setAside(),
                 replication.on(process, this::startAfresh),
                 host::wallMicros,
                 secrets),
@@ -127,7 +128,7 @@ public final class SimNode implements Server {
   }
 
   private void startAfresh() {
-    wipe();
+    host.distrust();
     start();
   }
 

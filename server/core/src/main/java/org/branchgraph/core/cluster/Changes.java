@@ -79,9 +79,11 @@ public final class Changes {
    * it, since they know only the survivor. A split goes on, as the survivor may have applied it.
    */
   static void revive(Catalog.Update update, int id, Member survivor) {
-    Shard.Builder group = Groups.require(update, id).toBuilder().setRevivedFrom(survivor);
+    long revival = Figure.REVIVALS.in(update) + 1;
+    Shard.Builder group =
+        Groups.require(update, id).toBuilder().setRevivedFrom(survivor).setRevival(revival);
     Groups.put(update, group.clearMembers().addMembers(newMember(update, survivor.getNode())));
-    Figure.REVIVALS.set(update, Figure.REVIVALS.in(update) + 1);
+    Figure.REVIVALS.set(update, revival);
     Change change = of(update, id);
     if (change != null && change.getChild() == 0) {
       update.remove(TABLE, Integer.toString(id));

@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import static java.util.stream.Collectors.joining;
 import static org.branchgraph.core.runtime.Done.DONE;
 
 import com.google.protobuf.Empty;
@@ -18,6 +19,7 @@ import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.SetAside.History;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.log.Member;
@@ -45,6 +47,7 @@ final class Hosting {
   private final String self;
   private final long disk;
   private final Store store;
+  private final SetAside setAside;
   private final Replication replication;
   private final CatalogService catalog;
   private final IntFunction<Site> sites;
@@ -58,6 +61,7 @@ final class Hosting {
   private long births;
 
   private long birthsFlushed;
+  private @Nullable History history;
   private boolean started;
   private boolean unfinished;
   private boolean catalogIsCurrent;
@@ -67,6 +71,8 @@ final class Hosting {
     lane = parts.rpc().lane();
     self = parts.rpc().self();
     store = parts.store();
+    setAside = parts.setAside();
+    history = setAside.history();
     replication = parts.replication();
     catalog = parts.catalog();
     this.sites = sites;
@@ -179,6 +185,7 @@ final class Hosting {
     // Until the catalog has this disk, its new members are meant for another.
     boolean registered = Roster.row(view, self).getDisk() == disk;
     boolean behind = !registered;
+    followHistory(view);
     for (Tenancy tenancy : tenancies.all()) {
       Shard row = Groups.get(view, tenancy.getGroup());
       if (open.contains(tenancy.getGroup()) && row != null && isRevivedFrom(row, tenancy)) {
@@ -206,6 +213,52 @@ final class Hosting {
       replication.noteAllOpen();
     }
     return DONE;
+  }
+
+  private void followHistory(CatalogView view) {
+    History current = History.of(view);
+    if (!current.equals(history)) {
+      long known = history == null ? 0 : history.revivals();
+      List<Tenancy> outlived =
+          tenancies.all().stream().filter(each -> isOutlived(view, each, known)).toList();
+      if (!outlived.isEmpty()) {
+        keep(outlived);
+      }
+      setAside.note(current);
+      history = current;
+    }
+  }
+
+  /** Whether the replica's group has been revived without it, since so many revivals. */
+  private boolean isOutlived(CatalogView view, Tenancy tenancy, long revivals) {
+    Shard row = Groups.get(view, tenancy.getGroup());
+    return row != null
+        && row.getRevival() > revivals
+        && open.contains(tenancy.getGroup())
+        && !isRevivedFrom(row, tenancy)
+        && isUnwanted(view, tenancy);
+  }
+
+  /** No majority holds what these hold, and with other lost members they may have gone on. */
+  private void keep(List<Tenancy> outlived) {
+    outlived.forEach(each -> applyWholeLog(each.getGroup()));
+    String reason =
+        "revived without this node: "
+            + outlived.stream().map(each -> Groups.name(each.getGroup())).collect(joining(", "));
+    // The child of a split that may never have been committed must not start.
+    List<Tenancy> unborn =
+        tenancies.all().stream()
+            .filter(each -> !open.contains(each.getGroup()))
+            .filter(each -> outlived.stream().anyMatch(parent -> Tenancies.overlap(parent, each)))
+            .toList();
+    lane.offload(
+            () -> {
+              setAside.keepStore(reason);
+              return DONE;
+            })
+        .await();
+    unborn.forEach(tenancies::remove);
+    LOG.warn("Set a copy of the store aside, since these were {}", reason);
   }
 
   private static boolean isSplitting(CatalogView view, int group) {

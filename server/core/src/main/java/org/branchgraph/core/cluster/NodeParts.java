@@ -14,6 +14,7 @@ public record NodeParts(
     Rpc rpc,
     NodeSettings settings,
     Store store,
+    SetAside setAside,
     Replication replication,
     CatalogService catalog,
     ClusterClock clock) {}

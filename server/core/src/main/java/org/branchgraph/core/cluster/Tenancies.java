@@ -42,6 +42,10 @@ final class Tenancies {
         .noneMatch(each -> each.getFrom() < shard.getTo() && shard.getFrom() < each.getTo());
   }
 
+  static boolean overlap(Tenancy one, Tenancy other) {
+    return one.getFrom() < other.getTo() && other.getFrom() < one.getTo();
+  }
+
   void add(Shard shard, Member member) {
     Tenancy.Builder tenancy = Tenancy.newBuilder().setGroup(shard.getId()).setMember(member);
     put(tenancy.setFrom(shard.getFrom()).setTo(shard.getTo()).build(), new Batch());

@@ -3,6 +3,7 @@ package org.branchgraph.core.node;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.branchgraph.core.cluster.SetAside;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -21,6 +22,7 @@ public record Host(
     List<Lane> lanes,
     HeapBudget heap,
     Store store,
+    SetAside setAside,
     Replication replication,
     LongSupplier wallMicros,
     RandomGenerator secrets) {}

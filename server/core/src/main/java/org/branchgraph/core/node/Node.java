@@ -59,7 +59,8 @@ public final class Node {
     clock = new ClusterClock(control, host.wallMicros());
     membership =
         new Membership(
-            new NodeParts(rpc, settings, host.store(), host.replication(), catalog, clock),
+            new NodeParts(
+                rpc, settings, host.store(), host.setAside(), host.replication(), catalog, clock),
             exchange,
             update -> Tokens.addFirst(update, settings.adminToken(), clock.now()));
     InheritedCache cache = new InheritedCache(settings.inheritedBytes());

@@ -12,6 +12,7 @@ public final class Host {
   private final World world;
   private final String address;
   private SimStore store;
+  private SimSetAside setAside;
   private @Nullable SimProcess process;
   private long clockErrorMillis;
   private double stallChance;
@@ -26,6 +27,7 @@ public final class Host {
     folder = new SimFolder(world);
     this.address = address;
     store = newStore(world);
+    setAside = new SimSetAside(store);
   }
 
   public World world() {
@@ -38,6 +40,10 @@ public final class Host {
 
   public SimStore store() {
     return store;
+  }
+
+  public SimSetAside setAside() {
+    return setAside;
   }
 
   /** Where its log is. */
@@ -70,11 +76,13 @@ public final class Host {
   public Runnable unmount() {
     SimFolder realFolder = folder;
     SimStore realStore = store;
+    SimSetAside realSetAside = setAside;
     wipe();
     return () -> {
       crash();
       folder = realFolder;
       store = realStore;
+      setAside = realSetAside;
     };
   }
 
@@ -145,6 +153,14 @@ public final class Host {
     crash();
     folder = new SimFolder(world);
     store = newStore(world);
+    setAside = new SimSetAside(store);
+  }
+
+  /** Crashes, and sets all its data aside. */
+  public void distrust() {
+    SimSetAside before = setAside;
+    wipe();
+    setAside.inherit(before);
   }
 
   private static SimStore newStore(World world) {

@@ -136,6 +136,12 @@ public final class SimStore implements Store {
     statesSinceFlush = 1;
   }
 
+  SimStore copy() {
+    SimStore copy = new SimStore(random);
+    copy.current = current;
+    return copy;
+  }
+
   /** Returns what takes it back to its last flush before now. */
   public Runnable backUp() {
     @Nullable Treap[] copy = flushed;

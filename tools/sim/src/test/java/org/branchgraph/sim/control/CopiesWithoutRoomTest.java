@@ -14,6 +14,7 @@ import org.branchgraph.core.cluster.Salvage;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Room;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -161,6 +162,48 @@ class CopiesWithoutRoomTest {
           assertThat(node.host().store().reclaimed()).isNotEmpty();
           node.host().folder().setUsableBytes(Long.MAX_VALUE);
           cluster.awaitHealthy();
+        });
+  }
+
+  @Test
+  void distrustedDataMakesWayForTheRefill() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          create(cluster.client().branch("main"), "e", 200);
+          SimNode node = cluster.node(2);
+          node.host().distrust();
+          node.host().folder().setUsableBytes(10);
+          node.start();
+
+          world.await("room", 30_000, () -> !node.host().setAside().holdsDistrustedData());
+          node.host().folder().setUsableBytes(Long.MAX_VALUE);
+
+          awaitSettled(cluster, status -> true);
+        });
+  }
+
+  @Test
+  void distrustedDataStaysWhileThereIsRoomOrAShardLacksItsMajority() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          SimNode node = cluster.node(2);
+          node.host().distrust();
+          node.start();
+          awaitSettled(cluster, status -> true);
+          world.sleep(10_000);
+          assertThat(node.host().setAside().holdsDistrustedData()).isTrue();
+
+          cluster.nodes().subList(0, 2).forEach(SimNode::crash);
+          node.host().store().setRoom(new Room(1 << 30, 0, 0));
+          world.sleep(30_000);
+          assertThat(node.host().setAside().holdsDistrustedData()).isTrue();
+
+          cluster.node(0).start();
+          world.await("room", 30_000, () -> !node.host().setAside().holdsDistrustedData());
         });
   }
 

@@ -1,7 +1,9 @@
 package org.branchgraph.sim.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -18,6 +20,8 @@ import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -286,6 +290,56 @@ class RevivalOfShardsTest {
 
           SimBranch old = cluster.client(cluster.node(1)).branch("main");
           ClientError.codeOf(() -> assertThat(ids(old)).contains("new0"));
+        });
+  }
+
+  @Test
+  void whatLostNodesAcknowledgeBeforeTheyHearOfTheRevivalIsSetAside() {
+    Seeds.run(
+        12,
+        world -> {
+          SimCluster cluster = revivedOnFirstNode(world);
+          List<SimNode> lost = cluster.nodes().subList(1, 3);
+          cluster.node(0).crash();
+          lost.forEach(SimNode::start);
+          world.sleep(15_000);
+          byte[] text = "acknowledged".getBytes(UTF_8);
+          SimBranch old = cluster.client(cluster.node(1)).branch("main");
+          old.write(tx -> tx.create("late", "T", Map.of("text", new String(text, UTF_8))));
+          if (world.seed() % 2 == 0) {
+            lost.forEach(SimNode::crash);
+          }
+
+          cluster.nodes().forEach(SimNode::start);
+
+          world.sleep(10_000);
+          Checks.awaitSettled(cluster, status -> true);
+          List<byte[]> values = new ArrayList<>();
+          KeyRange records = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
+          for (SimNode node : lost) {
+            node.host().setAside().keptStores().forEach(s -> s.forEachValue(records, values::add));
+          }
+          assertThat(values).anyMatch(value -> Bytes.indexOf(value, text) >= 0);
+          assertThat(cluster.node(0).host().setAside().keptStores()).isEmpty();
+        });
+  }
+
+  @Test
+  void distrustedDataFromBeforeARevivalNeverMakesWay() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = revivedOnFirstNode(world);
+          SimNode node = cluster.node(1);
+          node.host().distrust();
+          node.host().folder().setUsableBytes(10);
+          node.start();
+          startEmpty(cluster.node(2));
+
+          world.sleep(60_000);
+
+          assertThat(cluster.status().getProblemsList()).anyMatch(each -> each.contains("no room"));
+          assertThat(node.host().setAside().holdsDistrustedData()).isTrue();
         });
   }
 

@@ -1,0 +1,61 @@
+package org.branchgraph.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.cluster.SetAside;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** What one simulated disk holds out of use. */
+public final class SimSetAside implements SetAside {
+  private final SimStore store;
+  private final List<Store> kept = new ArrayList<>();
+  private final List<History> distrusted = new ArrayList<>();
+  private @Nullable History history;
+
+  SimSetAside(SimStore store) {
+    this.store = store;
+  }
+
+  /** Takes over all that the disk held before its data was distrusted. */
+  void inherit(SimSetAside before) {
+    kept.addAll(before.kept);
+    distrusted.addAll(before.distrusted);
+    if (before.history != null) {
+      distrusted.add(before.history);
+    }
+  }
+
+  public List<Store> keptStores() {
+    return List.copyOf(kept);
+  }
+
+  public boolean holdsDistrustedData() {
+    return !distrusted.isEmpty();
+  }
+
+  @Override
+  public @Nullable History history() {
+    return history;
+  }
+
+  @Override
+  public void note(History next) {
+    history = next;
+  }
+
+  @Override
+  public void keepStore(String reason) {
+    kept.add(store.copy());
+  }
+
+  @Override
+  public boolean holdsDataOf(History wanted) {
+    return distrusted.contains(wanted);
+  }
+
+  @Override
+  public void eraseDataOf(History wanted) {
+    distrusted.removeIf(wanted::equals);
+  }
+}
