@@ -181,7 +181,7 @@ final class Driver {
 
   private void tickBetween() {
     tickBetweenDue = false;
-    if (Math.floorMod(lane.nanos() / 1_000_000, HEARTBEAT_MILLIS) >= TICK_MILLIS) {
+    if (Math.floorMod(Math.floorDiv(lane.nanos(), 1_000_000), HEARTBEAT_MILLIS) >= TICK_MILLIS) {
       tick(false, false);
     } else {
       scheduleTickBetween();

@@ -22,7 +22,7 @@ public interface Lane extends Executor {
 
   /** Runs the task when {@link #nanos} next reaches a multiple of so many milliseconds. */
   default void onMultipleOf(long millis, Runnable task) {
-    schedule(millis - Math.floorMod(nanos() / 1_000_000, millis), task);
+    schedule(millis - Math.floorMod(Math.floorDiv(nanos(), 1_000_000), millis), task);
   }
 
   /** Monotonic time, comparable among the lanes of one node. */

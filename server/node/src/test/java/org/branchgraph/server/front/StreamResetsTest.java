@@ -53,8 +53,6 @@ class StreamResetsTest {
               new HeapBudget(1 << 30));
       try (Socket socket = new Socket(HOST, server.port())) {
         assertThat(reasonForEnd(socket)).contains("too_many_rststreams");
-      } catch (SocketException reset) {
-        // A close with bytes unread resets the connection, which can overtake the reason.
         assertThat(resets).isGreaterThan(RESETS_MAX);
       } finally {
         server.disconnect();
@@ -74,8 +72,7 @@ class StreamResetsTest {
         resets++;
       }
       add(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
-      unsent.writeTo(socket.getOutputStream());
-      unsent.reset();
+      send(socket);
       for (byte type = 0; type != Http2FrameTypes.SETTINGS; ) {
         int lengthAndType = in.readInt();
         type = (byte) lengthAndType;
@@ -86,6 +83,15 @@ class StreamResetsTest {
       }
     }
     return "none";
+  }
+
+  private void send(Socket socket) throws IOException {
+    try {
+      unsent.writeTo(socket.getOutputStream());
+    } catch (SocketException closed) {
+      // The node has closed with bytes unread. What it sent before that can still be read.
+    }
+    unsent.reset();
   }
 
   private void add(byte type, int flags, int stream, byte[] payload) throws IOException {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
@@ -105,8 +106,11 @@ class RevivalTest {
     SimTransaction tx = scene.main.weak();
     if (scene.world.chance(0.5)) {
       AtomicBoolean found = new AtomicBoolean();
-      assertThat(ClientError.codeOf(() -> found.set(tx.get("b") != null)))
-          .isIn(null, ErrorCode.EXPIRED);
+      ErrorCode refusal = ClientError.codeOf(() -> found.set(tx.get("b") != null));
+      assertThat(refusal).isIn(null, ErrorCode.EXPIRED);
+      if (refusal == null) {
+        assertThat(found.get()).isEqualTo(entitiesAt(scene.main, tx.snapshot()).contains("b"));
+      }
       return found.get();
     }
     tx.link("root", "to", "b");
@@ -201,12 +205,18 @@ class RevivalTest {
 
   @Test
   void readAfterTheSweepIsRefusedAndTheIdsMayBeUsedAgain() {
+    assertIdsMayBeUsedAgain(SimBranch::weak);
+    assertIdsMayBeUsedAgain(SimBranch::strong);
+  }
+
+  private static void assertIdsMayBeUsedAgain(Function<SimBranch, SimTransaction> begin) {
     Scene.play(
         scene -> {
           SimTransaction tx = scene.main.weak();
           sweepChain(scene, () -> present(tx, "root"));
           assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.EXPIRED);
-          SimTransaction again = scene.main.strong();
+          scene.main.write(later -> later.set("root", Map.of("after", "the sweep")));
+          SimTransaction again = begin.apply(scene.main);
           assertThat(again.get("a")).isNull();
           assertThat(again.linksTo("hub")).extracting(Link::getSource).containsExactly("root");
           again.create("a", "New", Map.of());
@@ -253,11 +263,33 @@ class RevivalTest {
         scene -> {
           draw(scene.main, "a>b");
           scene.age();
+          SimTransaction open = scene.main.strong();
+          present(open, "root");
+          assertThat(scene.collect().getDeferred()).isEqualTo(2);
+          long due = scene.world.millis() + HoldsTest.WAIT_MILLIS;
+          // Neither the passes in between nor the new transactions may begin the wait anew.
+          while (scene.world.millis() < due) {
+            assertThat(scene.collect().getDeferred()).isEqualTo(2);
+            scene.world.sleep(Math.clamp(due - scene.world.millis(), 0, 70_000));
+            SimTransaction next = scene.main.strong();
+            present(next, "root");
+            open.rollback();
+            open = next;
+          }
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void garbageThatWasDeferredGoesInTheFirstPassWithoutATransaction() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b");
+          scene.age();
           SimTransaction first = scene.main.strong();
           present(first, "root");
           assertThat(scene.collect().getDeferred()).isEqualTo(2);
-          scene.world.sleep(HoldsTest.WAIT_MILLIS);
-          present(scene.main.strong(), "root");
+          present(scene.main.fork("other").strong(), "root");
           first.rollback();
           assertThat(scene.collect().getCollected()).isEqualTo(2);
         });

@@ -8,7 +8,7 @@ import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,6 +22,7 @@ import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
@@ -128,15 +129,26 @@ class StewardTest {
                   world, SimSpec.of(nodes).withLanes(2).withRules(rules -> rules.setSplitLoad(50)));
           SimBranch hot = cluster.client().branch("main").fork("hot");
           cluster.nodes().forEach(node -> node.host().setSlowness(80));
-          Writer writer = new Writer(cluster, hot, 24, 10);
+          // If clients keep every node busy, none has room for a half, and a split does not help.
+          List<String> replicas = cluster.shardOf(hot, "root").getReplicasList();
+          List<SimNode> gateways = new ArrayList<>(cluster.nodes());
+          cluster.nodes().stream()
+              .filter(node -> !replicas.contains(node.name()))
+              .findFirst()
+              .ifPresent(gateways::remove);
+          Writer writer = new Writer(cluster, hot, 24, 10, gateways.toArray(SimNode[]::new));
 
           world.sleep(45_000);
 
           writer.stopAndCheck();
-          Set<String> leaders = new HashSet<>();
-          IntStream.range(0, 50)
-              .forEach(i -> leaders.add(cluster.shardOf(hot, "w" + i).getLeader()));
+          List<String> leaders =
+              cluster.status().getShardsList().stream()
+                  .filter(shard -> shard.getFrom() < Keys.firstPosition(hot.id() + 1))
+                  .filter(shard -> shard.getTo() > Keys.firstPosition(hot.id()))
+                  .map(ShardStatus::getLeader)
+                  .toList();
           assertThat(leaders.size() > 1).isEqualTo(nodes > 3);
+          assertThat(Set.copyOf(leaders).size() > 1).isEqualTo(nodes > 3);
         });
   }
 

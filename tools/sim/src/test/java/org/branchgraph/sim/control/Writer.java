@@ -11,6 +11,7 @@ import org.branchgraph.api.Entity;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
@@ -25,10 +26,10 @@ final class Writer {
   long slowestMillis;
   private boolean stopped;
 
-  Writer(SimCluster cluster, SimBranch branch, int count, long pauseMillis) {
+  Writer(SimCluster cluster, SimBranch branch, int count, long pauseMillis, SimNode... through) {
     this.branch = branch;
     for (int i = 0; i < count; i++) {
-      SimBranch own = cluster.client().branch(branch);
+      SimBranch own = cluster.client(through).branch(branch);
       fibers.add(cluster.world().start(() -> write(cluster.world(), own, pauseMillis)));
     }
   }
