@@ -1,6 +1,7 @@
 package org.branchgraph.core.compare;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -9,13 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.api.TableRow;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Body;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Pages;
@@ -61,57 +63,66 @@ final class PropTable {
     Deadline enough = deadline.halfWithin(PAGE_MILLIS);
     for (List<NamedSnapshot> some :
         Lists.partition(snapshots.latest(branches, deadline), BRANCHES_AT_ONCE)) {
-      for (List<TableRow> rows : read(some, request, deadline)) {
+      List<List<TableRow>> read =
+          snapshots.reading(
+              Lists.transform(some, NamedSnapshot::getSnapshot),
+              deadline,
+              catalog -> read(catalog, some, request, enough, deadline));
+      for (List<TableRow> rows : read) {
         page.addAllRows(rows);
         bytes += rows.stream().mapToLong(TableRow::getSerializedSize).sum();
         if (++done < left.size() && (done == branches.size() || bytes >= PAGE_BYTES)) {
           return page.setCursor(left.get(done - 1).getName()).build();
         }
       }
-      if (done < left.size() && enough.passed()) {
+      if (done < left.size() && (read.size() < some.size() || enough.passed())) {
         return page.setCursor(left.get(done - 1).getName()).build();
       }
     }
     return page.build();
   }
 
+  /** The rows of the first branches, as far as there is memory and time, but of one at least. */
   private List<List<TableRow>> read(
-      List<NamedSnapshot> branches, TableRequest request, Deadline deadline) {
+      CatalogView catalog,
+      List<NamedSnapshot> branches,
+      TableRequest request,
+      Deadline enough,
+      Deadline deadline) {
     LongAdder bytes = new LongAdder();
-    try (Account results = gateway.heap().open()) {
-      return snapshots.reading(
-          Lists.transform(branches, NamedSnapshot::getSnapshot),
-          deadline,
-          catalog ->
-              Parallel.map(
-                  gateway.lane(),
-                  branches,
-                  BRANCHES_AT_ONCE,
-                  each -> {
-                    deadline.giveWay("reading the table");
-                    try (Account reads = gateway.heap().open()) {
-                      View view = Snapshots.view(catalog, each.getSnapshot());
-                      Deadline paid = deadline.chargedTo(reads);
-                      List<TableRow> rows =
-                          rows(each, view, request, prop -> count(prop, bytes, paid), paid);
-                      // Handed over only now, or a large branch's two accounts would crowd each
-                      // other.
-                      rows.forEach(
-                          row ->
-                              row.getPropsList()
-                                  .forEach(prop -> results.add(Entities.weight(prop))));
-                      return rows;
-                    }
-                  }));
+    IntConsumer stopIfLong =
+        pageBytes -> {
+          bytes.add(pageBytes);
+          if (bytes.sum() > PAGE_BYTES && enough.passed()) {
+            throw UNAVAILABLE.because("the branch is left for the next page");
+          }
+        };
+    NamedSnapshot first = branches.getFirst();
+    IntConsumer goOn = unused -> {};
+    List<List<TableRow>> fitted =
+        Parallel.mapWhatFits(
+            gateway.heap(),
+            branches,
+            deadline,
+            (each, paid) ->
+                rows(catalog, each, request, each.equals(first) ? goOn : stopIfLong, paid));
+    if (!fitted.isEmpty()) {
+      return fitted;
+    }
+    try (Account alone = gateway.heap().open()) {
+      return List.of(rows(catalog, first, request, goOn, deadline.chargedTo(alone)));
     }
   }
 
   private List<TableRow> rows(
+      CatalogView catalog,
       NamedSnapshot branch,
-      View view,
       TableRequest request,
-      Consumer<Prop> counter,
+      IntConsumer onPage,
       Deadline deadline) {
+    deadline.giveWay("reading the table");
+    View view = Snapshots.view(catalog, branch.getSnapshot());
+    LongAdder bytes = new LongAdder();
     List<Span> bodies = Lists.transform(request.getIdsList(), Entities::body);
     SpanReader found = new Lookups(gateway).reader(view, bodies, deadline);
     Set<String> columns = new HashSet<>(request.getPropsList());
@@ -128,11 +139,12 @@ final class PropTable {
               prop -> {
                 if (columns.isEmpty() || columns.contains(prop.getName())) {
                   props.add(prop);
-                  counter.accept(prop);
+                  count(prop, bytes, deadline);
                 }
               });
       found.next(
           (span, page) -> {
+            onPage.accept(page.getRecords().size());
             deadline
                 .account()
                 .cover(
@@ -151,7 +163,7 @@ final class PropTable {
     bytes.add(prop.getSerializedSize());
     if (bytes.sum() > READ_BYTES_MAX) {
       throw INVALID_ARGUMENT.because(
-          "the table is too large: the limit is 64 MiB for each 64 branches; name fewer ids or props");
+          "the table is too large: the limit is 64 MiB for each branch; name fewer ids or props");
     }
   }
 }

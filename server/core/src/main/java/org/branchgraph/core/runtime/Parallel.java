@@ -2,6 +2,7 @@ package org.branchgraph.core.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,28 @@ public final class Parallel<T, R> {
           work.accept(item);
           return Done.DONE;
         });
+  }
+
+  /**
+   * Works on all items at once, each on an account of its own, and returns the first results, up to
+   * an item that fails for now. None waits for memory, since those that are done would hold theirs
+   * meanwhile.
+   */
+  public static <T, R> List<R> mapWhatFits(
+      HeapBudget heap, List<T> items, Deadline deadline, BiFunction<T, Deadline, R> work) {
+    List<Account> accounts = new ArrayList<>();
+    List<Promise<R>> results = new ArrayList<>();
+    for (T item : items) {
+      accounts.add(heap.openForExtras());
+      Deadline paid = deadline.chargedTo(accounts.getLast());
+      results.add(deadline.lane().spawn(() -> work.apply(item, paid)));
+    }
+    results.forEach(Promise::settle);
+    accounts.forEach(Account::close);
+    return results.stream()
+        .takeWhile(each -> !(each.failure() instanceof Failure failure && failure.isTransient()))
+        .map(Promise::await)
+        .toList();
   }
 
   private void takeItems(Lane lane) {

@@ -36,8 +36,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
@@ -234,7 +233,12 @@ final class Source {
       long fitting = (long) done * CARGO_BYTES_AT_ONCE / (cargoBytes + 1);
       int width = Math.clamp(fitting, PIECES_AT_ONCE_MIN, PIECES_AT_ONCE_MAX);
       List<CutRequest.Piece> wave = pieces.subList(done, Math.min(pieces.size(), done + width));
-      List<Packed> fitted = cutWhatFits(catalog, lookups, wave, records, deadline);
+      List<Packed> fitted =
+          Parallel.mapWhatFits(
+              gateway.heap(),
+              wave,
+              deadline,
+              (piece, paid) -> cut(catalog, lookups, piece, records, paid));
       if (fitted.isEmpty() && done == 0) {
         try (Account account = gateway.heap().open()) {
           Deadline paid = deadline.chargedTo(account);
@@ -256,31 +260,6 @@ final class Source {
       }
     }
     return reply.build();
-  }
-
-  /**
-   * The first pieces, up to one that fails for now. None waits for memory, since those that are
-   * done would hold theirs meanwhile.
-   */
-  private List<Packed> cutWhatFits(
-      CatalogView catalog,
-      Lookups lookups,
-      List<CutRequest.Piece> pieces,
-      int records,
-      Deadline deadline) {
-    List<Account> accounts = new ArrayList<>();
-    List<Promise<Packed>> cuts = new ArrayList<>();
-    for (CutRequest.Piece piece : pieces) {
-      accounts.add(gateway.heap().openForExtras());
-      Deadline paid = deadline.chargedTo(accounts.getLast());
-      cuts.add(gateway.lane().spawn(() -> cut(catalog, lookups, piece, records, paid)));
-    }
-    cuts.forEach(Promise::settle);
-    accounts.forEach(Account::close);
-    return cuts.stream()
-        .takeWhile(cut -> !(cut.failure() instanceof Failure failure && failure.isTransient()))
-        .map(Promise::await)
-        .toList();
   }
 
   private Packed cut(

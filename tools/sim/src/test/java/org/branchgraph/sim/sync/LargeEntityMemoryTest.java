@@ -3,6 +3,8 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.CompareGrpc;
@@ -10,6 +12,8 @@ import org.branchgraph.api.HistoryRequest;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.Revisions;
+import org.branchgraph.api.TablePage;
+import org.branchgraph.api.TableRequest;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -51,6 +55,30 @@ class LargeEntityMemoryTest {
           var request = HistoryRequest.newBuilder().setBranch("wet").setId("a").setLimit(1);
           Revisions page = site.client.call(CompareGrpc.getHistoryMethod(), request.build());
           assertThat(page.getRevisions(0).getStamp()).isEqualTo(last);
+        });
+  }
+
+  @Test
+  void aTableShowsALargeEntityInManyForks() {
+    play(
+        256 * MIB,
+        site -> {
+          SimBranch main = site.branch("main");
+          main.write(tx -> tx.create("a", "T", Map.of("series", "x".repeat(15 * MIB), "q", 1)));
+          List<String> forks = List.of("f0", "f1", "f2", "f3", "f4", "f5");
+          main.forkMany(forks, 0);
+
+          for (String prop : List.of("q", "series")) {
+            var request = TableRequest.newBuilder().addBranches("f*").addIds("a").addProps(prop);
+            List<String> shown = new ArrayList<>();
+            do {
+              TablePage page = site.client.callOnce(CompareGrpc.getTableMethod(), request.build());
+              assertThat(page.getRowsList()).allMatch(row -> row.getPropsCount() == 1);
+              page.getRowsList().forEach(row -> shown.add(row.getBranch()));
+              request.setCursor(page.getCursor());
+            } while (!request.getCursor().isEmpty());
+            assertThat(shown).isEqualTo(forks);
+          }
         });
   }
 
