@@ -13,6 +13,10 @@ nodes stopped and the third never returns. The second must go on.
 A survivor that is only slow can be told from one that is gone, since its kernel accepts connections. That is the likeliest case: one `up` starts all three, and the survivor has the longest log to replay.
 So members that have heard only from others that are starting too wait up to 30 s for such a node, where they waited 1.5 s. The wait has an end because a node may stay frozen.
 
+The lost nodes also erased their replicas on hearing of the revival, though no majority held what those held. Now the catalog's row has the revival's number, and the folder notes how many revivals it has seen.
+A node whose replica is unwanted after a newer one applies its whole log, and links its store into `set-aside-*` before it erases anything. On real processes the late commit was in both nodes' copies.
+Setting the whole folder aside would have been simpler, but two such nodes can still be the majority of a shard that was not revived. No command reads the copy, and it takes room until an operator deletes it.
+
 **Cost.** If two nodes restart together while the third is frozen, the shards serve after 30 s.
 
-**Test.** `RevivalOfShardsTest.lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld`, which is expected to fail. `…WhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased` and `LastCopyTest.twoNodesThatStartTogetherGoOnWithoutOneThatStaysFrozen` show the wait and its end.
+**Test.** `RevivalOfShardsTest.lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld`, which is expected to fail. `…WhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased` and `LastCopyTest.twoNodesThatStartTogetherGoOnWithoutOneThatStaysFrozen` show the wait and its end. `whatLostNodesAcknowledgeBeforeTheyHearOfTheRevivalIsSetAside` and `SetAsideFoldersTest` show the copy.

@@ -355,3 +355,15 @@ and in none of 35 runs alone. It now gives each further replica that minute, and
 
 A second reader found that looser: a refill thirty times slower would pass. So `RefillAfterRevivalTest` now holds the same scene to the one minute, in virtual time. The longest of 120 seeds took 20.6 s.
 The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as strict as before, and `MirrorFreshnessTest` looser only for a client whose first read follows the cut, which is now told the greatest age.
+
+## Tests that were made strict again
+
+| Test | Change |
+| --- | --- |
+| `StreamResetsTest` | It demands the reason on every run again, and more than 2,048 resets. A write that fails no longer keeps it from reading what the node had sent. |
+| `RevivalTest.transactionsThatOverlap…` | Transactions now overlap and passes run throughout the ten minutes. Each pass must defer, and the first after them must collect. A new test demands the very next pass if the later transaction is on another branch. |
+| `RevivalTest.readAfterTheSweep…` | It makes its demands of a weak transaction again, and also of a strong one. |
+| `RevivalTest.linkOrReadThatRaces…` | A read that is answered must agree with its snapshot. |
+| `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | It [was wrong on 1% of seeds](fresh-seeds.md). On six nodes its 24 writers now use five. It demands several shards with different leaders in one `status`, and on three nodes one shard. |
+
+Each of the ten bugs that a reviewing model had planted in the consensus was planted again on fd3fb7a1. `LogTrapsTest` caught five, `EntryLogTest` three, and `CatchUpTest` and `OldDiskTest` one each.
