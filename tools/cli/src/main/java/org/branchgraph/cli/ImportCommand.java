@@ -49,12 +49,12 @@ final class ImportCommand extends BulkCommand {
     options.idColumn = name;
   }
 
-  @Option(names = "--source-column", paramLabel = "NAME", description = "Default: source.")
+  @Option(names = "--source-column", paramLabel = "NAME", description = "Default: source or from.")
   void sourceColumn(String name) {
     options.sourceColumn = name;
   }
 
-  @Option(names = "--target-column", paramLabel = "NAME", description = "Default: target.")
+  @Option(names = "--target-column", paramLabel = "NAME", description = "Default: target or to.")
   void targetColumn(String name) {
     options.targetColumn = name;
   }
@@ -172,7 +172,7 @@ final class ImportCommand extends BulkCommand {
 
   @Option(
       names = "--no-attach",
-      description = "Add no links from root. What it does not reach is collected.")
+      description = "Add no links from root, and keep only the rows that an export marked as kept.")
   void noAttach(boolean unattached) {
     options.attach = !unattached;
   }

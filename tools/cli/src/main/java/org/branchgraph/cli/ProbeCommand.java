@@ -39,7 +39,7 @@ final class ProbeCommand implements Callable<Integer> {
   @Option(
       names = "--scale",
       paramLabel = "SHARE",
-      description = "Shrink or grow the graphs of pass and sync. Default: 1.")
+      description = "Shrink or grow the graphs of pass, sweep, ring, hub and sync. Default: 1.")
   private double scale = 1;
 
   @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For the nodes. Repeats.")

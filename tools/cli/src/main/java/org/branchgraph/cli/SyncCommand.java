@@ -61,7 +61,8 @@ final class SyncCommand extends BulkCommand {
 
   @Option(
       names = "--take-over",
-      description = "Replace mirrors that have commits which this cluster lost in a restore.")
+      description =
+          "Replace mirrors that have commits which this cluster lost in a restore or revival.")
   private boolean takeOver;
 
   @Override
