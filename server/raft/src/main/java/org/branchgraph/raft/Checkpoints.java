@@ -111,7 +111,8 @@ public final class Checkpoints {
   void runIfDue() {
     if (sparse) {
       sparse = false;
-      host.workers().start(lane, this::leaveRecoveredSegments).await();
+      // Each start begins a segment, so a node that keeps restarting would fill its disk.
+      host.workers().start(lane, () -> leaveSegmentsBefore(wal.headSegment())).await();
       heads.clear();
       heads.add(wal.tailSegment());
     }
@@ -138,13 +139,12 @@ public final class Checkpoints {
       // A round frees only what lies before the previous one.
       run();
       run();
+      host.workers().start(lane, () -> leaveSegmentsBefore(firstSound)).await();
     }
   }
 
-  /** Each start begins a segment, so a node that keeps restarting would fill its disk. */
-  private void leaveRecoveredSegments() throws IOException {
-    int head = wal.headSegment();
-    logs.forEach(log -> log.moveOutOfSegmentsBefore(head));
+  private void leaveSegmentsBefore(int segment) throws IOException {
+    logs.forEach(log -> log.moveOutOfSegmentsBefore(segment));
     release();
   }
 

@@ -34,7 +34,7 @@ final class Chain implements StateMachine {
   private final Group group;
   private final Store store;
   private final Queue<Long> proposed = new ArrayDeque<>();
-  private long term;
+  long term;
   boolean restoring;
   int restores;
 

@@ -1,7 +1,9 @@
 package org.branchgraph.sim.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -41,13 +43,57 @@ class LogScrubTest {
         });
   }
 
+  @Test
+  void aDamagedSegmentGoesThoughItHoldsEntriesThatCannotBeCommitted() {
+    Seeds.run(
+        12,
+        world -> {
+          Group group = new Group(world);
+          List<Host> founders = group.hosts.subList(0, 3);
+          group.replication.setCheckpointMillisMax(Long.MAX_VALUE / 1_000_000);
+          founders.forEach(Host::crash);
+          group.heal(founders);
+          group.demandProgress(5000);
+          group.quiet = true;
+          world.sleep(2000);
+          Chain leader = group.leader();
+          Host alone = group.hostOf(leader.self);
+          group.followers().forEach(Host::crash);
+          byte[] text = "never committed".getBytes(UTF_8);
+          leader.lane.execute(() -> leader.log.propose(leader.term, text));
+          world.sleep(2000);
+
+          String rotten = rot(alone, world.seed() % 2 == 0 ? 0 : offsetOf(text, alone));
+          world.sleep(60_000);
+
+          assertThat(alone.folder().durableNames()).doesNotContain(rotten);
+          long last = group.replication.lastIndexOf(Group.ID);
+          alone.crash();
+          group.boot(alone);
+          world.sleep(1000);
+          assertThat(group.replication.lastIndexOf(Group.ID)).isEqualTo(last);
+        });
+  }
+
+  private static int offsetOf(byte[] text, Host host) {
+    try {
+      ByteBuffer bytes = host.folder().open(newestSegment(host)).read(0, 1 << 20);
+      return Bytes.indexOf(bytes.array(), text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String newestSegment(Host host) {
+    return host.folder().mount().stream()
+        .filter(each -> each.endsWith(".wal"))
+        .max(String::compareTo)
+        .orElseThrow();
+  }
+
   /** Flips a bit of the newest segment, and returns its name. */
   private static String rot(Host host, int offset) {
-    String name =
-        host.folder().mount().stream()
-            .filter(each -> each.endsWith(".wal"))
-            .max(String::compareTo)
-            .orElseThrow();
+    String name = newestSegment(host);
     Folder.File file = host.folder().open(name);
     try {
       file.write(offset, ByteBuffer.wrap(new byte[] {(byte) (file.read(offset, 1).get() ^ 1)}));
