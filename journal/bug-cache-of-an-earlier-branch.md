@@ -1,6 +1,6 @@
 # A fork of the past could read the cache of an earlier branch
 
-**Found by** a model, testing independently, by reading. It was not reproduced.
+**Found by** a model, testing independently, by reading.
 
 **Cause.** A fork of a time before its parent began looked in the cache under the parent's id. An erased branch with that id may have left pages there for that time.
 
@@ -8,4 +8,4 @@
 
 **Cost.** Such forks take one more step for each read.
 
-**Test.** None shows the fault.
+**Test.** `InheritedReadTest`, which puts such a page into the cache. No whole cluster has shown the fault.
