@@ -15,7 +15,6 @@ erased while the backup runs, which would then fail. A better way is for a study
 - It has garbage that the original has pruned, and that conflicts as it did there before. An increment holds only changes, and pruning is none.
 - The base is a copy of one of its own snapshots that no backup held. It cannot tell who removed an entity since, and says `deleted or collected`. The original says the same once its horizon has passed that stamp.
 
-The test allows these. It allows a conflict fewer only if a side is said to have deleted the entity, and mirrors and old remains take part. In one seed the *original* had pruned the target's remains of an entity that the
-base had, and reported a deletion against a study's link, which the heir rightly did not. **That is still open**: by its steps, only the partner still had that base, so no hold kept them. No test is marked for it. It also allows a refusal for a missing base where a mirror takes part.
+The test allows these. It once allowed the heir a conflict fewer too, where the original reported [a deletion that nobody made](bug-study-meets-pruned-remains.md). It also allows a refusal for a missing base where a mirror takes part.
 
 **Tests.** `RoundTripTest` and `RestoredMergesTest`.

@@ -7,7 +7,7 @@ A commit that had only been undone then vanished, and a base with it.
 
 **Fix.** A route is judged against the links of all bases. A round remembers which traces it has chosen.
 
-**Still open.** Of 2,200 fresh histories after the fix, two differed, and I did not trace them. In one the twin had a further conflict between bases that differ, which the test excuses on garbage. In the other a merge with a partner had a `deleted or collected` conflict.
+**Afterwards.** Of 2,200 fresh histories after the fix, two differed, and I did not trace them. In one the twin had a further conflict between bases that differ, which the test excuses on garbage. In the other a merge with a partner had a `deleted or collected` conflict. Later runs [traced such differences](bug-twins-differ-across-copies.md).
 
 **Cost.** None.
 

@@ -367,3 +367,7 @@ The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as stric
 | `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | It [was wrong on 1% of seeds](fresh-seeds.md). On six nodes its 24 writers now use five. It demands several shards with different leaders in one `status`, and on three nodes one shard. |
 
 Each of the ten bugs that a reviewing model had planted in the consensus was planted again on fd3fb7a1. `LogTrapsTest` caught five, `EntryLogTest` three, and `CatchUpTest` and `OldDiskTest` one each.
+
+## The round trip's excuse for a deletion
+
+`RoundTripTest` no longer allows the original a conflict with a deletion that the heir lacks: [its cause](bug-study-meets-pruned-remains.md) is fixed. Where the original says `deleted or collected`, the heir may still lack the conflict. That can now be said of a target too.

@@ -10,8 +10,17 @@ public final class Pins {
   /** The owner of tags. */
   public static final String TAG = "/tag/";
 
+  /** The owner of what is kept for partners, exports and backups. */
+  public static final String SYNC = "/sync/";
+
   /** The stamps of deleted tags, which stay readable for the transactions that are open at them. */
   public static final Table<Pin> LINGERING = new Table<>("lingering-pin", Pin.parser());
+
+  /**
+   * Released pins of snapshots that a partner still has, under their old keys. They keep nothing
+   * readable, but only the remains that a merge from such a base needs.
+   */
+  public static final Table<Pin> ABROAD = new Table<>("abroad-pin", Pin.parser());
 
   private Pins() {}
 
@@ -43,6 +52,13 @@ public final class Pins {
 
   private static String prefix(int branch, long stamp) {
     return branch + "/" + stamp + "/";
+  }
+
+  /** Whether this is the key of a pin of a snapshot that a partner may have. */
+  public static boolean isForPartner(String key) {
+    return isOwnedBy(key, SYNC)
+        && !isOwnedBy(key, SYNC + "files/backup/")
+        && !isOwnedBy(key, SYNC + "files/stop/");
   }
 
   /** Whether the key goes on in this way after its branch, whichever that is. */

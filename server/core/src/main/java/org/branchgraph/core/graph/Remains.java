@@ -47,6 +47,19 @@ public final class Remains {
     return areIn(version) ? since(version.getRemains().substring(Long.BYTES)) : version.getStamp();
   }
 
+  /**
+   * Whether the version is a plain tombstone of the sweep that left this header. A sweep writes
+   * those over the remains of an earlier body, and they stand for no commit.
+   */
+  public static boolean isClearedWith(Version version, Version header) {
+    return areIn(header)
+        && !version.hasValue()
+        && !areIn(version)
+        && version.getStamp() == header.getStamp()
+        && writtenAt(header) != 0
+        && Keys.entity(version.getKey()).equals(Keys.entity(header.getKey()));
+  }
+
   /** The version as it was before the collector removed it, if it did. */
   public static Version uncollected(Version version) {
     return areIn(version)

@@ -86,12 +86,13 @@ final class Absences {
           .reduce(catalog.horizon(), Math::max);
     }
 
-    /** Whether the layer is a copy of one of the side's own, at a stamp that this has not kept. */
+    /** Whether the layer is a copy of one of the side's own, at a past stamp that is not kept. */
     private static boolean isForgotten(CatalogView catalog, View side, Layer layer) {
       Descents descents = new Descents(catalog);
       GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
       // A restored branch is as much its own as the original was.
       return side.layers().stream()
+          .filter(own -> own.stamp() > layer.stamp())
           .filter(
               own -> own.id() != layer.id() && descents.name(own.id(), layer.stamp()).equals(name))
           .map(own -> Snapshots.branch(catalog, own.id()))

@@ -1,9 +1,11 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -27,6 +30,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.sync.LostCopies;
 import org.branchgraph.core.sync.Markers;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
@@ -37,7 +41,11 @@ import org.branchgraph.core.view.View;
  * branch's commits form a line, so that names all of its ancestors: those that it descends from,
  * and those that markers record.
  */
-record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
+record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<GlobalSnapshot>> lost) {
+  Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
+    this(gateway, deadline, Suppliers.memoize(() -> LostCopies.all(gateway.catalog().view())));
+  }
+
   /** What a layer has above a stamp. */
   record Stretch(Branch branch, Layer layer, long since) {}
 
@@ -59,14 +67,35 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
   /** What the view, which the side reads, holds of at least these branches and its ancestors. */
   Map<GlobalBranch, Long> held(View view, Side side, Collection<GlobalBranch> branches) {
     Descents descents = descents();
-    Map<GlobalBranch, Long> held = descents.held(view);
+    Map<GlobalBranch, Long> held = descent(view);
     for (Version marker : markers(side, branches)) {
       GlobalSnapshot merged = Markers.read(marker, descents);
       if (!isOfEarlierBranch(merged)) {
         held.merge(GlobalBranch.of(merged), merged.getStamp(), Math::max);
+        if (lost.get().contains(merged)) {
+          held.merge(LostCopies.alias(GlobalBranch.of(merged)), merged.getStamp(), Math::max);
+        }
       }
     }
     return held;
+  }
+
+  /** What the view holds, merges aside. What its branches have lost since counts under an alias. */
+  Map<GlobalBranch, Long> descent(View view) {
+    Map<GlobalBranch, Long> held = descents().held(view);
+    held.putAll(lostPart(view));
+    return held;
+  }
+
+  Map<GlobalBranch, Long> lostPart(View view) {
+    Map<GlobalBranch, Long> lostPart = new LinkedHashMap<>();
+    for (Layer layer : view.layers()) {
+      if (LostCopies.include(gateway.catalog().view(), layer)) {
+        GlobalBranch branch = GlobalBranch.of(descents().name(layer.id(), layer.stamp()));
+        lostPart.merge(LostCopies.alias(branch), layer.stamp(), Math::max);
+      }
+    }
+    return lostPart;
   }
 
   Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
@@ -123,7 +152,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
       newer.forEach(List.of(Markers.ALL), false, records::addAll);
     }
     Descents descents = descents();
-    Map<GlobalBranch, Long> ancestors = descents.held(view);
+    Map<GlobalBranch, Long> ancestors = descent(view);
     Set<GlobalBranch> merged = new LinkedHashSet<>();
     records.stream()
         .filter(record -> record.hasValue() && Markers.isMarker(record.getKey()))
@@ -132,7 +161,11 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
     return merged.isEmpty()
         ? ancestors
         : Maps.filterKeys(
-            held(view, merged), each -> merged.contains(each) || ancestors.containsKey(each));
+            held(view, merged),
+            each ->
+                merged.contains(each)
+                    || merged.contains(LostCopies.alias(each))
+                    || ancestors.containsKey(each));
   }
 
   /**
@@ -215,15 +248,17 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
 
   /** Sweeps do not count. Remains name the commit before theirs, so newest versions will do. */
   boolean hasCommit(Stretch stretch) {
+    Version header = Version.getDefaultInstance();
     for (Span span = Spans.all(); span != null; ) {
       ScanSpec.Builder spec = stretch.layer().spec(0, false).setSince(stretch.since());
       Page page = Delta.read(gateway, spec.build(), span, deadline.get());
-      if (Pages.versions(page).stream()
-          .anyMatch(
-              each ->
-                  Keys.part(each.getKey()).isMerged()
-                      && Remains.writtenAt(each) > stretch.since())) {
-        return true;
+      for (Version each : Pages.versions(page)) {
+        header = Keys.part(each.getKey()) == Part.HEADER ? each : header;
+        if (Keys.part(each.getKey()).isMerged()
+            && Remains.writtenAt(each) > stretch.since()
+            && !Remains.isClearedWith(each, header)) {
+          return true;
+        }
       }
       span = Spans.after(span, page);
     }

@@ -22,6 +22,7 @@ final class Conflicts {
   private static final int CHARACTERS_MAX = 200;
   private static final String ABSENT = "(none)";
   private static final String UNCLEAR = "(bases differ)";
+  private static final String UNEXPLAINED = "deleted or collected";
   private static final String UNKNOWN = "(not known)";
 
   private final MergeResult.Builder result = MergeResult.newBuilder();
@@ -49,7 +50,12 @@ final class Conflicts {
 
   /** The source lacks the entity, and its data is too old to say who removed it. */
   void unexplained(String id) {
-    add("entity", id, "", List.of("exists", "deleted or collected", "exists"));
+    add("entity", id, "", List.of("exists", UNEXPLAINED, "exists"));
+  }
+
+  /** The same of the target, while the source has changed the entity or its links. */
+  void unexplainedInTarget(String id, String inSource) {
+    add("entity", id, "", List.of("exists", inSource, UNEXPLAINED));
   }
 
   /** Each side reaches the entity, but only by links that the other has removed. */

@@ -44,7 +44,7 @@ final class Fates {
    * A fate, and what the side that has not deleted the entity has done to it.
    *
    * @param link the outgoing key of the first link that it has added, if any
-   * @param unexplained whether it may be the collector that removed it from the source
+   * @param unexplained whether it may be the collector that removed it
    */
   record Verdict(Fate fate, boolean changed, @Nullable ByteString link, boolean unexplained) {
     static final Verdict UNDISPUTED = new Verdict(Fate.UNDISPUTED, false, null, false);
@@ -125,6 +125,8 @@ final class Fates {
   private Map<String, Verdict> verdictsOn(List<Deletion> deleted) {
     Set<String> unexplained =
         sides.sourceAbsences().unexplainedEntities(ids(deleted, Deletion::bySource));
+    Set<String> unexplainedInTarget =
+        sides.targetAbsences().unexplainedEntities(ids(deleted, each -> !each.bySource()));
     boolean sourceWins = sides.sourceWins();
     Map<String, ByteString> linked = new HashMap<>();
     findNewLinks(sides.target(), !sourceWins, deleted, Deletion::bySource, linked);
@@ -143,7 +145,12 @@ final class Fates {
       }
       verdicts.put(
           each.id(),
-          new Verdict(fate, changed, linked.get(each.id()), unexplained.contains(each.id())));
+          new Verdict(
+              fate,
+              changed,
+              linked.get(each.id()),
+              unexplained.contains(each.id())
+                  || (conflict && unexplainedInTarget.contains(each.id()))));
     }
     verdicts.forEach(recent::putLast);
     while (recent.size() > REMEMBERED_MAX) {

@@ -141,8 +141,7 @@ final class Merge {
     View into = targetView.get();
     Ancestry ancestry = new Ancestry(gateway, deadline);
     Map<GlobalBranch, Long> offered =
-        ancestry.beyond(
-            source, ancestry.held(into, target, ancestry.descents().held(source).keySet()));
+        ancestry.beyond(source, ancestry.held(into, target, ancestry.descent(source).keySet()));
     Map<GlobalBranch, Long> held = ancestry.held(into, target, offered.keySet());
     offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
     List<View> bases =
@@ -255,7 +254,8 @@ final class Merge {
         views.stream()
             .anyMatch(view -> !view.withUnkeptImports(gateway.catalog().view()).isEmpty());
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
-    Sides sides = new Sides(bases, inSource.side(), inTarget.side(), inSource, request.getPrefer());
+    Sides sides =
+        new Sides(bases, inSource.side(), inTarget.side(), inSource, inTarget, request.getPrefer());
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
     View forkPoint = views.getFirst();
@@ -268,9 +268,9 @@ final class Merge {
           differences -> doubts.list(picks.among(differences), conflicts));
       hashesDone = 0;
     }
-    ThreeWay threeWay =
-        new ThreeWay(sides, picks, conflicts, edits, bringsOldImports(source, views));
     try (Memory memory = new Memory(gateway.heap())) {
+      ThreeWay threeWay =
+          new ThreeWay(sides, picks, conflicts, edits, memory, bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
       for (int i = 0; i < views.size(); i++) {
         int base = i;
@@ -289,6 +289,7 @@ final class Merge {
               threeWay.decide(picks.among(inSource.byUsers(bases.sinceAll(base, changes))));
             });
       }
+      threeWay.finish(outcome);
       Side live = Side.of(gateway, source, deadline);
       if (uncollected.metReturn() && !isStopped()) {
         Side inStore = checked.apply(stored(targetRead));

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,11 +18,13 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.merge.Ancestry.Stretch;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.GlobalBranch;
 import org.branchgraph.core.sync.LostCopies;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a merge compares both sides with: the snapshots that both hold, by descent or through
@@ -57,7 +60,7 @@ final class MergeBase {
   List<View> find(
       MergeRequest request, Map<GlobalBranch, Long> offered, Map<GlobalBranch, Long> held) {
     if (request.getFromForkPoint()) {
-      addCommon(descents.held(source), descents.held(target));
+      addCommon(ancestry.descent(source), ancestry.descent(target));
     } else {
       addCommon(offered, held);
     }
@@ -78,38 +81,24 @@ final class MergeBase {
             other -> !other.equals(holder) && isHeldInEffect(other, view(holder), its));
       }
     }
-    return candidates.stream().map(base -> shared(base, offered, held)).toList();
-  }
-
-  /**
-   * A side that comes from a lost history has only so much in common with one that does not as the
-   * surviving branch shows at that stamp. The rest are its own changes.
-   */
-  private View shared(
-      GlobalSnapshot base, Map<GlobalBranch, Long> offered, Map<GlobalBranch, Long> held) {
-    View view = view(base);
-    GlobalBranch branch = GlobalBranch.of(base);
-    long later = Math.max(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L));
-    boolean survives =
-        Stream.of(source, target)
-            .anyMatch(side -> Delta.layerOf(side, descents.localId(base)) != null);
-    if (!isLost(view) || (!survives && stored.views(branch.at(later)).anyMatch(this::isLost))) {
-      return view;
+    for (GlobalSnapshot base : candidates) {
+      GlobalBranch branch = GlobalBranch.of(base);
+      long later = Math.max(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L));
+      if (stored.isLost(view(base))
+          && Collections.disjoint(historiesOf(base), historiesOf(branch.at(later)))) {
+        throw EXPIRED.because(
+            "both sides have commits that %s has lost, but perhaps on two occasions%s"
+                .formatted(stored.describe(LostCopies.alias(base)), WAY_OUT));
+      }
     }
-    return stored
-        .views(base)
-        .filter(each -> !isLost(each))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                EXPIRED.because(
-                    ("only one side has what %s may have lost in a revival or a return to a cold"
-                            + " copy; merge it on that branch's own cluster first, within retention")
-                        .formatted(stored.describe(base))));
+    return candidates.stream().map(this::view).toList();
   }
 
-  private boolean isLost(View view) {
-    return LostCopies.include(catalog, view.top());
+  private List<@Nullable Object> historiesOf(GlobalSnapshot lost) {
+    return stored
+        .views(lost)
+        .<@Nullable Object>map(view -> LostCopies.historyOf(catalog, view.top().id(), view.stamp()))
+        .toList();
   }
 
   private void addCommon(Map<GlobalBranch, Long> one, Map<GlobalBranch, Long> other) {
@@ -192,7 +181,7 @@ final class MergeBase {
     Set<GlobalBranch> branches = new LinkedHashSet<>();
     for (GlobalSnapshot candidate : candidates) {
       branches.add(GlobalBranch.of(candidate));
-      stored.view(candidate).ifPresent(view -> branches.addAll(descents.held(view).keySet()));
+      stored.view(candidate).ifPresent(view -> branches.addAll(ancestry.descent(view).keySet()));
     }
     return branches;
   }
@@ -202,6 +191,10 @@ final class MergeBase {
       GlobalSnapshot snapshot, View holder, Map<GlobalBranch, Long> held) {
     return stored
         .views(snapshot)
+        .filter(
+            view ->
+                ancestry.lostPart(view).entrySet().stream()
+                    .allMatch(lost -> lost.getValue() <= held.getOrDefault(lost.getKey(), 0L)))
         .anyMatch(
             view ->
                 ancestry.unheld(view, held).stream()
@@ -219,12 +212,16 @@ final class MergeBase {
   }
 
   private View view(GlobalSnapshot base) {
-    return stored
-        .view(base)
-        .orElseThrow(
-            () ->
-                EXPIRED.because(
-                    "the base of this merge, %s, is no longer stored%s"
-                        .formatted(stored.describe(base), WAY_OUT)));
+    return stored.view(base).orElseThrow(() -> missing(base));
+  }
+
+  private Failure missing(GlobalSnapshot base) {
+    return EXPIRED.because(
+        stored.view(LostCopies.alias(base)).filter(stored::isLost).isPresent()
+            ? ("only one side has what %s may have lost in a revival or a return to a cold"
+                    + " copy; merge it on that branch's own cluster first, within retention")
+                .formatted(stored.describe(base))
+            : "the base of this merge, %s, is no longer stored%s"
+                .formatted(stored.describe(base), WAY_OUT));
   }
 }

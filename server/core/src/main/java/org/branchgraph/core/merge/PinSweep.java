@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.api.Descent;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -109,10 +110,12 @@ final class PinSweep {
             .forEach(own -> continued.put(GlobalBranch.of(own), mirror.getId()));
       }
     }
-    for (Branch mirror : mirrors) {
-      if (isGone(mirror.getId())) {
-        GlobalBranch last = GlobalBranch.of(descents.of(mirror).getOwnList().getLast());
-        successors.putAll(mirror.getId(), continued.get(last));
+    for (Branch copy : catalog.branches().filter(Descents::isCopied).toList()) {
+      // A restore makes a deleted branch of a mirror that was replaced, and adds a segment to it.
+      Descent copied = copy.getMirror() ? descents.of(copy) : copy.getDescent();
+      if (isGone(copy.getId()) && copied.getOwnCount() > 0) {
+        GlobalBranch last = GlobalBranch.of(copied.getOwnList().getLast());
+        successors.putAll(copy.getId(), continued.get(last));
       }
     }
   }

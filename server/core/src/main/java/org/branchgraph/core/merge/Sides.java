@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * conflict.
  */
 record Sides(
-    Bases base, Side source, Side target, Absences sourceAbsences, MergeRequest.Side prefer) {
+    Bases base,
+    Side source,
+    Side target,
+    Absences sourceAbsences,
+    Absences targetAbsences,
+    MergeRequest.Side prefer) {
   /** A link's record at one end, and its value in the base. */
   record Attached(Version record, @Nullable ByteString inBase) {
     String entity() {
@@ -48,7 +53,7 @@ record Sides(
   }
 
   Sides withTarget(Side later) {
-    return new Sides(base, source, later, sourceAbsences, prefer);
+    return new Sides(base, source, later, sourceAbsences, targetAbsences, prefer);
   }
 
   /** The entities' links in both directions. */

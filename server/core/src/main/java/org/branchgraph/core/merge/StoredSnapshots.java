@@ -16,6 +16,7 @@ import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.sync.LostCopies;
 import org.branchgraph.core.view.View;
 
 /** Finds a snapshot on this cluster: in the branch that made it, or in any copy of that. */
@@ -57,8 +58,18 @@ final class StoredSnapshots {
     return branch + " at stamp " + snapshot.getStamp();
   }
 
-  /** One for each branch that has it. */
+  /** One for each branch that has it. Those of a lost history go by an alias. */
   Stream<View> views(GlobalSnapshot snapshot) {
+    return Stream.concat(
+        named(snapshot).filter(view -> !isLost(view)),
+        Stream.of(LostCopies.alias(snapshot)).flatMap(this::named).filter(this::isLost));
+  }
+
+  boolean isLost(View view) {
+    return LostCopies.include(catalog, view.top());
+  }
+
+  private Stream<View> named(GlobalSnapshot snapshot) {
     return branchesOf(snapshot)
         .filter(branch -> holds(branch, snapshot.getStamp()))
         .map(branch -> Snapshots.view(catalog, branch, snapshot.getStamp()));

@@ -3,6 +3,7 @@ package org.branchgraph.core.merge;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.merge.Fates.Bodies;
 import org.branchgraph.core.merge.Fates.Fate;
 import org.branchgraph.core.merge.Fates.Verdict;
@@ -45,11 +47,17 @@ final class ThreeWay {
   private final Fields fields;
   private final Fates fates;
   private final Reroutes reroutes;
+  private final Memory memory;
+
+  /** Revived entities of which the target cannot say who removed them. */
+  private final List<String> perhapsCollected = new ArrayList<>();
 
   /** The source has imports of release 0.1.0 that are not marked, so all that it brings is kept. */
   private final boolean keepsAll;
 
-  ThreeWay(Sides sides, Picks picks, Conflicts conflicts, Edits edits, boolean keepsAll) {
+  ThreeWay(
+      Sides sides, Picks picks, Conflicts conflicts, Edits edits, Memory memory, boolean keepsAll) {
+    this.memory = memory;
     this.keepsAll = keepsAll;
     this.sides = sides;
     this.conflicts = conflicts;
@@ -89,7 +97,9 @@ final class ThreeWay {
       EntityChange change = changes.get(i);
       String id = change.getId();
       Verdict verdict = verdicts.getOrDefault(id, Verdict.UNDISPUTED);
-      if (verdict.unexplained()) {
+      if (verdict.unexplained() && change.hasAfter()) {
+        reportUnexplainedInTarget(id, verdict);
+      } else if (verdict.unexplained()) {
         conflicts.unexplained(id);
       } else if (verdict.isConflict()) {
         conflicts.entity(
@@ -236,10 +246,54 @@ final class ThreeWay {
         revived.add(id);
       }
       if (first && (verdict.fate() == Fate.ABSENT || verdict.fate() == Fate.REVIVED)) {
-        conflicts.entity(id, false, "linked", false);
+        if (verdict.unexplained()) {
+          reportUnexplainedInTarget(id, verdict);
+        } else {
+          conflicts.entity(id, false, "linked", false);
+        }
       }
     }
     return met;
+  }
+
+  private void reportUnexplainedInTarget(String id, Verdict verdict) {
+    conflicts.unexplainedInTarget(id, verdict.changed() ? "changed" : "linked");
+    if (verdict.fate() == Fate.REVIVED) {
+      memory.take(id);
+      perhapsCollected.add(id);
+    }
+  }
+
+  /**
+   * Call after the last page. The collector takes what an entity leads to along with it, so if one
+   * comes back that it may have taken, those do too.
+   */
+  void finish(Outcome outcome) {
+    while (!perhapsCollected.isEmpty()) {
+      Side merged = sides.target().under(outcome.written());
+      List<Span> outgoing =
+          perhapsCollected.stream().map(id -> Spans.links(id, false, null)).toList();
+      perhapsCollected.clear();
+      sides.source().forEach(outgoing, false, links -> reviveTargets(merged, links));
+    }
+  }
+
+  private void reviveTargets(Side merged, List<Version> links) {
+    List<String> targets =
+        links.stream().map(link -> Keys.link(link.getKey()).getTarget()).distinct().toList();
+    List<String> missing = merged.missing(targets);
+    Set<String> unexplained = sides.targetAbsences().unexplainedEntities(missing);
+    List<String> revived = missing.stream().filter(unexplained::contains).toList();
+    revived.forEach(memory::take);
+    perhapsCollected.addAll(revived);
+    edits.copyEntities(sides.source(), revived);
+    revived.forEach(this::keepImport);
+    Set<String> gone = Sets.difference(Set.copyOf(missing), unexplained);
+    Set<ByteString> present = merged.newest(Lists.transform(links, Version::getKey)).keySet();
+    links.stream()
+        .filter(link -> !present.contains(link.getKey()))
+        .filter(link -> !gone.contains(Keys.link(link.getKey()).getTarget()))
+        .forEach(link -> edits.link(link.getKey(), link.getValue()));
   }
 
   /** The links that the source never had are not among its changes. */

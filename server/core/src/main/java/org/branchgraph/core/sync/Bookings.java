@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import com.google.common.base.Suppliers;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.branchgraph.api.Origins;
@@ -33,6 +34,9 @@ final class Bookings {
 
   /** Copies and names that a step has changed, so that later ones must wait for the next update. */
   private final Set<Object> touched = new HashSet<>();
+
+  /** All runs of a plan say the same. */
+  private final Set<Object> lossesHeard = new HashSet<>();
 
   /** The update may take so many new layers. */
   Bookings(Gateway gateway, Caller caller, Catalog.Update update, int layers) {
@@ -67,10 +71,11 @@ final class Bookings {
     if (verdict instanceof Verdict.Clash(String reason)) {
       throw INVALID_ARGUMENT.because(reason);
     }
-    arrival
-        .mirror()
-        .map(holder -> Copies.at(update, holder.getId()))
-        .ifPresent(mirror -> LostCopies.note(update, mirror, arrival.run()));
+    String origin = arrival.delivery().getOrigin();
+    Run run = arrival.run();
+    if (lossesHeard.add(List.of(origin, run.getBranch().getCluster(), run.getGivenUpMap()))) {
+      LostCopies.note(update, origin, run);
+    }
     boolean free =
         verdict instanceof Verdict.Extend(Copies.Held held) && held.copy().getWriter().isEmpty();
     boolean placed = !arrival.isPlaced() && place(arrival, verdict, whole && free);

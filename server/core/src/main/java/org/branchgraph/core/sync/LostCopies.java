@@ -1,12 +1,21 @@
 package org.branchgraph.core.sync;
 
 import com.google.protobuf.Int64Value;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.view.Layer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies that may show commits which their source has lost, in a revival or by going back to a cold
@@ -21,14 +30,28 @@ public final class LostCopies {
 
   private LostCopies() {}
 
-  /** Remembers what a run that takes over the mirror says of the mirror's history. */
-  static void note(Catalog.Update update, Copies.Held mirror, Run run) {
-    long last = mirror.last();
+  /**
+   * Remembers what a run says of its source's history. A mirror ends at the stamp of a plan, and
+   * the source has made none in a range that it has given up. Hidden copies end at fork points,
+   * which can lie anywhere.
+   */
+  static void note(Catalog.Update update, String origin, Run run) {
+    if (run.getGivenUpCount() == 0) {
+      return;
+    }
+    long cluster = run.getBranch().getCluster();
+    NavigableSet<Long> plans = new TreeSet<>();
+    for (Copies.Held held : Copies.withDeleted(update.unguarded(), origin)) {
+      if (held.isFrom(cluster) && !held.isHidden() && held.copy().getMirroredAt() == 0) {
+        plans.add(held.last());
+      }
+    }
     run.getGivenUpMap()
         .forEach(
             (from, to) -> {
-              if (mirror.isFrom(run.getBranch().getCluster()) && from < last && last <= to) {
-                String key = prefix(mirror.copy()) + HexFormat.of().toHexDigits(from);
+              Long last = plans.floor(to);
+              if (last != null && from < last) {
+                String key = prefix(origin, cluster) + HexFormat.of().toHexDigits(from);
                 Int64Value known = update.get(TABLE, key);
                 if (known == null || known.getValue() < last) {
                   update.put(TABLE, key, Int64Value.of(last));
@@ -37,25 +60,61 @@ public final class LostCopies {
             });
   }
 
-  public static boolean include(CatalogView catalog, Layer layer) {
-    Copy copy = catalog.get(Copies.TABLE, Integer.toString(layer.id()));
-    long stamp = layer.stamp();
-    if (copy == null) {
-      return false;
-    }
-    Descents descents = new Descents(catalog);
-    if (descents.localId(descents.name(layer.id(), stamp)) != 0) {
-      return new SentLog(catalog).disowns(stamp, new Pauses(catalog));
-    }
-    String prefix = prefix(copy);
-    return catalog.rows(TABLE, prefix).entrySet().stream()
-        .anyMatch(
-            row ->
-                HexFormat.fromHexDigitsToLong(row.getKey().substring(prefix.length())) < stamp
-                    && stamp <= row.getValue().getValue());
+  /**
+   * The name under which merges know what was lost of the branch, as if that were a fork of it. The
+   * alias of an alias is the branch.
+   */
+  public static GlobalBranch alias(GlobalBranch branch) {
+    return new GlobalBranch(~branch.cluster(), branch.id());
   }
 
-  private static String prefix(Copy copy) {
-    return copy.getOrigin() + "/" + Long.toHexString(copy.getSource().getCluster()) + "/";
+  public static GlobalSnapshot alias(GlobalSnapshot snapshot) {
+    return alias(GlobalBranch.of(snapshot)).at(snapshot.getStamp());
+  }
+
+  /** The lost snapshots of which this cluster has a copy. */
+  public static Set<GlobalSnapshot> all(CatalogView catalog) {
+    Descents descents = new Descents(catalog);
+    Set<GlobalSnapshot> lost = new HashSet<>();
+    for (Branch copy : catalog.branches().filter(Branch::getMirror).toList()) {
+      for (Published each : copy.getPublishedList()) {
+        if (historyOf(catalog, copy.getId(), each.getStamp()) != null) {
+          lost.add(descents.name(copy.getId(), each.getStamp()));
+        }
+      }
+    }
+    return lost;
+  }
+
+  public static boolean include(CatalogView catalog, Layer layer) {
+    return historyOf(catalog, layer.id(), layer.stamp()) != null;
+  }
+
+  /**
+   * Null unless the copy is lost at the stamp. A source may go back more than once, so only copies
+   * with an equal result are known to continue each other.
+   */
+  public static @Nullable Object historyOf(CatalogView catalog, int layer, long stamp) {
+    Copy copy = catalog.get(Copies.TABLE, Integer.toString(layer));
+    if (copy == null) {
+      return null;
+    }
+    Descents descents = new Descents(catalog);
+    if (descents.localId(descents.name(layer, stamp)) != 0) {
+      return new SentLog(catalog).disowns(stamp, new Pauses(catalog)) ? copy.getSource() : null;
+    }
+    String prefix = prefix(copy.getOrigin(), copy.getSource().getCluster());
+    return catalog.rows(TABLE, prefix).entrySet().stream()
+        .filter(
+            row ->
+                HexFormat.fromHexDigitsToLong(row.getKey().substring(prefix.length())) < stamp
+                    && stamp <= row.getValue().getValue())
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String prefix(String origin, long cluster) {
+    return origin + "/" + Long.toHexString(cluster) + "/";
   }
 }

@@ -59,7 +59,7 @@ final class ManifestWriter {
       byTarget.get(id).forEach(this::addBase);
       // A partner may have merged an earlier state of it than the restored branches have.
       if (Snapshots.branch(catalog, id).getDeletedAt() != 0) {
-        addPins(id, (key, pin) -> SyncPins.isForPartner(key) && !isAfterGoal(id, pin.getStamp()));
+        addPins(id, (key, pin) -> Pins.isForPartner(key) && !isAfterGoal(id, pin.getStamp()));
       }
     }
   }
@@ -114,7 +114,7 @@ final class ManifestWriter {
 
   /** Whether this is the key of a pin that a manifest may list. */
   static boolean isRestorable(String key) {
-    return Pins.isOwnedBy(key, Pins.TAG) || SyncPins.isForPartner(key);
+    return Pins.isOwnedBy(key, Pins.TAG) || Pins.isForPartner(key);
   }
 
   private void addBase(BasePin pin) {

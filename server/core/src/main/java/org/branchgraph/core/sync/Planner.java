@@ -203,9 +203,10 @@ final class Planner {
       if (!subject.stops.isEmpty()) {
         Run.Builder run = run(subject).setDirect(direct);
         boolean ownGoal = subject.goal != 0 && !subject.branch.getMirror();
-        if (ownGoal && takeOver) {
+        if (ownGoal) {
           run.putAllGivenUp(givenUp);
-        } else if (ownGoal && !direct) {
+        }
+        if (ownGoal && !takeOver && !direct) {
           // Files tell the source nothing of the mirror, so the partner has to judge.
           run.putAllLostStamps(pauses.doubtedAfter(start(subject)));
         }

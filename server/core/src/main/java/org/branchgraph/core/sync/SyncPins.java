@@ -39,7 +39,7 @@ import org.branchgraph.core.runtime.Stamps;
  * has forked or merged, which are bases when its work comes back.
  */
 final class SyncPins {
-  private static final String OWNER = "/sync/";
+  private static final String OWNER = Pins.SYNC;
   private static final String FILES = "files/";
   private static final String RESTORED = "restored/";
   private static final String BASE = "base/";
@@ -85,7 +85,7 @@ final class SyncPins {
 
   /** The last stamp of this cluster's clock that is kept for a partner or for files; else 0. */
   static long newestOwnStamp(CatalogView catalog) {
-    return byPartner(catalog).values().stream()
+    return byPartner(catalog, Table.PINS).values().stream()
         .flatMap(pins -> pins.values().stream())
         .filter(pin -> catalog.branch(pin.getBranch()) instanceof Branch own && !own.getMirror())
         .mapToLong(Pin::getStamp)
@@ -96,13 +96,6 @@ final class SyncPins {
   static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
     return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
         .anyMatch(row -> row.getValue().getStamp() == stamp && !kind(row.getKey()).equals(STOP));
-  }
-
-  /** Whether this is the key of a pin of a snapshot that a partner may have. */
-  static boolean isForPartner(String key) {
-    return Pins.isOwnedBy(key, OWNER)
-        && !Pins.isOwnedBy(key, OWNER + FILES + BACKUP)
-        && !Pins.isOwnedBy(key, OWNER + FILES + STOP);
   }
 
   private static String kind(String key) {
@@ -116,10 +109,17 @@ final class SyncPins {
     update.put(Table.PINS, key, Pins.of(branch, stamp));
   }
 
-  /** The pins of each partner, by its id and then by their keys. */
+  /** The pins of each partner, by its id and then by their keys; if it has none, those abroad. */
   static SortedMap<String, Map<String, Pin>> byPartner(CatalogView catalog) {
+    SortedMap<String, Map<String, Pin>> partners = byPartner(catalog, Pins.ABROAD);
+    partners.putAll(byPartner(catalog, Table.PINS));
+    return partners;
+  }
+
+  private static SortedMap<String, Map<String, Pin>> byPartner(
+      CatalogView catalog, Table<Pin> table) {
     SortedMap<String, Map<String, Pin>> partners = new TreeMap<>();
-    for (Map.Entry<String, Pin> pin : catalog.rows(Table.PINS, "").entrySet()) {
+    for (Map.Entry<String, Pin> pin : catalog.rows(table, "").entrySet()) {
       Matcher key = KEY.matcher(pin.getKey());
       if (key.matches()) {
         partners
@@ -132,10 +132,14 @@ final class SyncPins {
 
   /** Returns how many pins went. */
   static int releaseAll(ClientChange change, Catalog.Update update, String partner) {
-    Set<String> keys = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).keySet();
-    keys.forEach(key -> change.requireUnchanged(update, Table.PINS, key));
-    keys.forEach(key -> update.remove(Table.PINS, key));
-    return keys.size();
+    int count = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).size();
+    for (Table<Pin> table : List.of(Table.PINS, Pins.ABROAD)) {
+      Set<String> keys =
+          byPartner(update.unguarded(), table).getOrDefault(partner, Map.of()).keySet();
+      keys.forEach(key -> change.requireUnchanged(update, table, key));
+      keys.forEach(key -> update.remove(table, key));
+    }
+    return count;
   }
 
   void pin(Run run) {
@@ -165,10 +169,13 @@ final class SyncPins {
   /** Returns how many pins went. */
   int releaseSuperseded(long cluster, long now) {
     Set<Pin> needed = new HashSet<>();
+    Set<Pin> abroad = new HashSet<>();
     Map<Integer, Long> furthest = new HashMap<>();
     for (HeldBranch held : holdings.getBranchesList()) {
       if (held.getBranch().getCluster() == cluster && held.getPublishedCount() > 0) {
         long last = held.getPublishedList().getLast();
+        held.getPublishedList()
+            .forEach(each -> abroad.add(Pins.of(held.getBranch().getId(), each)));
         furthest.merge(held.getBranch().getId(), last, Math::max);
         if (!held.getName().isEmpty()) {
           needed.add(Pins.of(held.getBranch().getId(), last));
@@ -180,14 +187,18 @@ final class SyncPins {
       needed.add(Pins.of(run.getBase().getId(), run.getBaseStamp()));
       run.getStopsList().forEach(stop -> needed.add(Pins.of(run.getBranch().getId(), stop)));
     }
-    Map<String, Pin> mine =
-        Maps.filterKeys(update.unguarded().rows(Table.PINS, ""), key -> Pins.isOwnedBy(key, infix));
+    for (Map.Entry<String, Pin> entry : newestFirst(mine(Pins.ABROAD))) {
+      Pin pin = entry.getValue();
+      if (mayRelease(pin) && !abroad.contains(Pins.of(pin.getBranch(), pin.getStamp()))) {
+        update.remove(Pins.ABROAD, entry.getKey());
+      }
+    }
     Set<GlobalSnapshot> bases = Set.copyOf(holdings.getBasesList());
     Descents descents = new Descents(update.unguarded());
     Multiset<List<Object>> newer = HashMultiset.create();
     long recent = Ages.at(update.unguarded(), now).ago(GRACE);
     int released = 0;
-    for (Map.Entry<String, Pin> entry : newestFirst(mine)) {
+    for (Map.Entry<String, Pin> entry : newestFirst(mine(Table.PINS))) {
       Pin pin = entry.getValue();
       String kind = kind(entry.getKey());
       boolean kept =
@@ -201,9 +212,16 @@ final class SyncPins {
           && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
         update.remove(Table.PINS, entry.getKey());
         released++;
+        if (abroad.contains(Pins.of(pin.getBranch(), pin.getStamp()))) {
+          update.put(Pins.ABROAD, entry.getKey(), pin);
+        }
       }
     }
     return released;
+  }
+
+  private Map<String, Pin> mine(Table<Pin> table) {
+    return Maps.filterKeys(update.unguarded().rows(table, ""), key -> Pins.isOwnedBy(key, infix));
   }
 
   /**

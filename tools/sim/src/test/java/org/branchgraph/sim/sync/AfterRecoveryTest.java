@@ -175,6 +175,73 @@ class AfterRecoveryTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondStudyOfALostHistoryDoesNotBringItsCommitsAgain(boolean forkedLater) {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          home.populate("main", "r", 1);
+          pair.sync(0, "main");
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          lab.branch("origin/main").fork("first");
+          if (forkedLater) {
+            home.populate("main", "later", 1);
+            pair.sync(0, "main");
+          }
+          lab.branch("origin/main").fork("second");
+          lab.populate("second", "own", 1);
+          putBack.run();
+          sync(home, lab, "main", true);
+          sync(lab, home, "first", false);
+          new Merges(home).merge("origin/first", "main");
+          home.remove("main", "lost0");
+
+          sync(lab, home, "second", false);
+          assertThat(new Merges(home).merge("origin/second", "main").getConflictsList()).isEmpty();
+          assertThat(home.graph("main").entities())
+              .containsKey("own0")
+              .doesNotContainKey("lost0")
+              .hasSize(forkedLater ? 4 : 3);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"main", "wet"})
+  void lostCommitsInADeletedMirrorOrAHiddenCopyAreNotMergedAway(String synced) {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          pair.sync(0, "main");
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.populate("main", "lost", 1);
+          home.branch("main").fork("wet");
+          pair.sync(0, synced);
+          lab.branch("origin/" + synced).fork("rescue");
+          lab.client.deleteBranch("origin/" + synced);
+          putBack.run();
+          home.populate("main", "new", 1);
+          pair.sync(0, "main");
+
+          assertThatThrownBy(() -> new Merges(lab).merge("origin/main", "rescue"))
+              .hasMessageContaining("own cluster first");
+          sync(lab, home, "rescue", false);
+          new Merges(home).merge("origin/rescue", "main");
+          pair.sync(0, "main");
+          new Merges(lab).merge("origin/main", "rescue");
+          assertThat(lab.graph("rescue").entities()).containsOnlyKeys("root", "lost0", "new0");
+          assertThat(lab.graph("rescue")).isEqualTo(home.graph("main"));
+        });
+  }
+
   @Test
   void commitsThatARevivalGaveUpComeHomeInAForkOfTheMirror() {
     Pair.play(

@@ -169,9 +169,7 @@ class RoundTripTest {
           }
           assertThat(restored.refusal()).as(merge).isEmpty();
           if (oldRemains) {
-            assertThat(restored.disputes())
-                .as(merge)
-                .containsAll(original.disputes(UNSURE, withMirrors ? "deleted" : UNSURE));
+            assertThat(restored.disputes()).as(merge).containsAll(original.disputes(UNSURE));
           } else if (withMirrors && !restored.disputes().equals(restored.disputes(UNSURE))) {
             assertThat(restored.disputes()).as(merge).containsAll(original.disputes());
             assertThat(original.disputes()).as(merge).containsAll(restored.disputes(UNSURE));

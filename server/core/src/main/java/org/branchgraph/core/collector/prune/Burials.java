@@ -61,6 +61,10 @@ public final class Burials {
           for (int layer : layers) {
             update.put(ERASED, key(layer), erased);
             Pins.on(update, layer).keySet().forEach(pin -> update.remove(Table.PINS, pin));
+            update
+                .rows(Pins.ABROAD, layer + "/")
+                .keySet()
+                .forEach(pin -> update.remove(Pins.ABROAD, pin));
           }
         });
     advance(

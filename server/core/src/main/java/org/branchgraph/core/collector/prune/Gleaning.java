@@ -47,6 +47,9 @@ final class Gleaning {
   /** A key of the last entity met whose flag stands, or may. */
   private byte[] flagged = {};
 
+  /** The last header met that a sweep has left. */
+  private Version swept = Version.getDefaultInstance();
+
   Gleaning(IntFunction<Needs> needsOf, LastCommits lastCommits) {
     this.lastCommits = lastCommits;
     this.needsOf = needsOf;
@@ -104,10 +107,15 @@ final class Gleaning {
     walk.skipAbove(needs.from());
     for (long replacedAt = Long.MAX_VALUE; walk.isInRecordOf(first); walk.next()) {
       long stamp = walk.stamp();
+      if (part == Part.HEADER
+          && replacedAt == Long.MAX_VALUE
+          && StoredValues.hasRemains(walk.value())) {
+        swept = version(walk);
+      }
       boolean holdable = !part.isCollectors() || isSwept(part, walk.value());
       long holder = holdable && replacedAt <= needs.from() ? needs.holder(stamp, replacedAt) : 0;
       if (holder != 0) {
-        held.add(new HeldVersions.Held(walk.position(), holder));
+        held.add(new HeldVersions.Held(walk.position(), holder, false));
       }
       boolean unneeded = replacedAt <= needs.from() && holder == 0 && !holdsContent;
       boolean spent = !unneeded && !holdsContent && isSpent(walk, part);
@@ -125,7 +133,7 @@ final class Gleaning {
       } else if (unneeded) {
         add(named(walk).build(), walk.value(), findsOfLayer().replaced);
       } else if (spent) {
-        lastTombstones.add(version(walk));
+        lastTombstones.add(withItsCommit(version(walk)));
       } else {
         lastTombstones.clear();
         if (part.isMerged()) {
@@ -143,6 +151,13 @@ final class Gleaning {
     if (!kept) {
       lastTombstones.reversed().forEach(each -> add(each, new byte[0], findsOfLayer().tombstones));
     }
+  }
+
+  /** What a sweep has cleared stands for the same commit as the header, which leaves the trace. */
+  private Version withItsCommit(Version tombstone) {
+    return Remains.isClearedWith(tombstone, swept)
+        ? tombstone.toBuilder().setRemains(swept.getRemains()).build()
+        : tombstone;
   }
 
   private void keep(long commit) {
@@ -184,10 +199,13 @@ final class Gleaning {
   /** Whether a merge may yet meet what the layer had from that stamp until the walk's. */
   private boolean mayBeMerged(Walk walk, long since) {
     long holder = since < walk.stamp() ? needs.holder(since, walk.stamp()) : 0;
+    long abroad = since < walk.stamp() ? needs.holderAbroad(since, walk.stamp()) : 0;
     if (holder != 0) {
-      held.add(new HeldVersions.Held(walk.position(), holder));
+      held.add(new HeldVersions.Held(walk.position(), holder, false));
+    } else if (abroad != 0) {
+      held.add(new HeldVersions.Held(walk.position(), abroad, true));
     }
-    return holder != 0 || needs.isShared(since, walk.stamp());
+    return holder != 0 || abroad != 0 || needs.isShared(since, walk.stamp());
   }
 
   private static boolean isIn(Walk walk, byte[] entity) {

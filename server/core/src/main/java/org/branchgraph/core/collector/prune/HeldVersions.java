@@ -17,9 +17,9 @@ final class HeldVersions {
   private static final int POSITIONS_MAX = 100_000;
 
   /** A version lies at the position that this stamp of its layer sees, and no later held one. */
-  record Held(long position, long stamp) {}
+  record Held(long position, long stamp, boolean abroad) {}
 
-  private record Hold(int layer, long stamp) {}
+  private record Hold(int layer, long stamp, boolean abroad) {}
 
   /** The last round's {@link Holds#untrackedDigest}. */
   long untracked;
@@ -54,7 +54,7 @@ final class HeldVersions {
     for (Held version : versions) {
       int layer = Keys.layerAt(version.position());
       if (!overflowed && !holds.isMirror(layer)) {
-        Hold hold = new Hold(layer, version.stamp());
+        Hold hold = new Hold(layer, version.stamp(), version.abroad());
         LongSet known = positions.computeIfAbsent(hold, unused -> new LongOpenHashSet(1));
         count += known.add(version.position()) ? 1 : 0;
         overflowed = count > POSITIONS_MAX;
@@ -92,6 +92,8 @@ final class HeldVersions {
   }
 
   private static boolean isReleased(Hold hold, Holds holds) {
-    return !holds.isHeld(hold.layer(), hold.stamp());
+    return hold.abroad()
+        ? !holds.isAbroad(hold.layer(), hold.stamp())
+        : !holds.isHeld(hold.layer(), hold.stamp());
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.prune;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -31,11 +32,15 @@ import org.branchgraph.core.graph.Keys;
 final class Holds {
   private final CatalogView catalog;
   private final NavigableMap<Integer, LongSortedSet> stamps = new TreeMap<>();
+  private final NavigableMap<Integer, LongSortedSet> abroad = new TreeMap<>();
 
   /** Of each branch that is no fork. */
   private final Map<Integer, Relatives> relatives = new HashMap<>();
 
   private final Relatives merged;
+
+  /** The last stamp of each layer that a partner may have. */
+  private final Map<Integer, Long> lastSent = new HashMap<>();
 
   private final List<Branch> trunks = new ArrayList<>();
 
@@ -59,7 +64,9 @@ final class Holds {
         .forEach(
             (key, pin) -> {
               add(pin.getBranch(), pin.getStamp());
-
+              if (Pins.isForPartner(key)) {
+                lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max);
+              }
               BasePin base = BasePin.in(catalog, key);
               if (base != null) {
                 for (int end : List.of(base.source(), base.target())) {
@@ -68,6 +75,10 @@ final class Holds {
               }
             });
     catalog.rows(Pins.LINGERING, "").values().forEach(pin -> add(pin.getBranch(), pin.getStamp()));
+    catalog
+        .rows(Pins.ABROAD, "")
+        .values()
+        .forEach(pin -> add(abroad, pin.getBranch(), pin.getStamp()));
     merged = new Relatives(merging.stream());
     for (Branch trunk : trunks) {
       Stream<Relative> others = merging.stream().filter(each -> each.layer() != trunk.getId());
@@ -99,20 +110,28 @@ final class Holds {
     return relatives.getOrDefault(branch.getId(), merged);
   }
 
-  /** What the layer had by this stamp, a parent, a source or the original's partners had too. */
+  /**
+   * What the layer had by this stamp, a parent, a source or a partner had too. A fork's mirror
+   * keeps all remains that it is sent, so the fork must, or it would seem to have deleted them.
+   */
   private long sharedUntil(Branch branch) {
     if (branch.getParent() != 0 && branch.getMirror()) {
       return Long.MAX_VALUE;
-    } else if (isHeld(branch.getId(), branch.getRestoredAt())) {
-      return branch.getRestoredAt();
     }
-    return branch.getParent() == 0 ? -1 : branch.getForkedAt();
+    long restoredAt = isHeld(branch.getId(), branch.getRestoredAt()) ? branch.getRestoredAt() : -1;
+    return branch.getParent() == 0
+        ? restoredAt
+        : Longs.max(restoredAt, branch.getForkedAt(), lastSent.getOrDefault(branch.getId(), 0L));
   }
 
   private void add(int layer, long stamp) {
+    add(stamps, layer, stamp);
+  }
+
+  private void add(Map<Integer, LongSortedSet> holds, int layer, long stamp) {
     Branch branch = catalog.branch(layer);
     while (branch != null) {
-      stamps.computeIfAbsent(branch.getId(), unused -> new LongRBTreeSet()).add(stamp);
+      holds.computeIfAbsent(branch.getId(), unused -> new LongRBTreeSet()).add(stamp);
       // Before it was forked, a branch is its parent.
       branch = stamp < branch.getForkedAt() ? catalog.branch(branch.getParent()) : null;
     }
@@ -126,12 +145,14 @@ final class Holds {
   Needs needs(int layer, long horizon) {
     Branch branch = catalog.branch(layer);
     LongSortedSet held = stamps.getOrDefault(layer, LongSortedSets.EMPTY_SET);
+    LongSortedSet sent = abroad.getOrDefault(layer, LongSortedSets.EMPTY_SET);
     if (branch == null) {
-      return new Needs(0, held, Long.MAX_VALUE, merged, 0, 0);
+      return new Needs(0, held, sent, Long.MAX_VALUE, merged, 0, 0);
     }
     return new Needs(
         branch.getMirror() ? lastPublished(branch, horizon) : horizon,
         held,
+        sent,
         sharedUntil(branch),
         relatives(branch),
         Figure.REMAINS_SINCE.in(catalog),
@@ -181,17 +202,28 @@ final class Holds {
     return stamps.getOrDefault(layer, LongSortedSets.EMPTY_SET).contains(stamp);
   }
 
+  boolean isAbroad(int layer, long stamp) {
+    return abroad.getOrDefault(layer, LongSortedSets.EMPTY_SET).contains(stamp);
+  }
+
   private IntStream layersOf(Shard shard) {
     int first = Keys.layerAt(shard.getFrom());
-    return stamps.subMap(first, true, Keys.layerAt(shard.getTo() - 1), true).keySet().stream()
-        .mapToInt(Integer::intValue);
+    int last = Keys.layerAt(shard.getTo() - 1);
+    return Stream.of(stamps, abroad)
+        .flatMap(holds -> holds.subMap(first, true, last, true).keySet().stream())
+        .mapToInt(Integer::intValue)
+        .distinct();
   }
 
   private long digest(int layer, long horizon) {
     Needs needs = needs(layer, horizon);
+    return digest(needs.held(), needs.from(), layer) + digest(needs.abroad(), needs.from(), ~layer);
+  }
+
+  private static long digest(LongSortedSet holds, long until, long salt) {
     long digest = 0;
-    for (long stamp : needs.held().headSet(needs.from() + 1).toLongArray()) {
-      digest += HashCommon.murmurHash3(stamp + HashCommon.murmurHash3((long) layer));
+    for (long stamp : holds.headSet(until + 1).toLongArray()) {
+      digest += HashCommon.murmurHash3(stamp + HashCommon.murmurHash3(salt));
     }
     return digest;
   }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 /**
  * The stamps at which a layer may be read: all from one on, and the held ones before it.
  *
+ * @param abroad the stamps that only a partner can still read, and may merge from
  * @param sharedUntil what the layer had by then, others had too; -1 if there are none
  * @param remainsSince earlier sweeps left no remains; 0 if that is not known yet
  * @param judged a tombstone up to here, with no version under it, hides an inherited record
@@ -12,12 +13,13 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 record Needs(
     long from,
     LongSortedSet held,
+    LongSortedSet abroad,
     long sharedUntil,
     Relatives relatives,
     long remainsSince,
     long judged) {
   Needs judgedUpTo(long stamp) {
-    return new Needs(from, held, sharedUntil, relatives, remainsSince, stamp);
+    return new Needs(from, held, abroad, sharedUntil, relatives, remainsSince, stamp);
   }
 
   /** Whether, held stamps aside, another branch may have what the layer had between the stamps. */
@@ -38,7 +40,15 @@ record Needs(
 
   /** The last held stamp that sees a version which stood from its own until another, or 0. */
   long holder(long stamp, long replacedAt) {
-    LongSortedSet holders = held.isEmpty() ? held : held.subSet(stamp, replacedAt);
-    return holders.isEmpty() ? 0 : holders.lastLong();
+    return lastAmong(held, stamp, replacedAt);
+  }
+
+  long holderAbroad(long stamp, long replacedAt) {
+    return lastAmong(abroad, stamp, replacedAt);
+  }
+
+  private static long lastAmong(LongSortedSet stamps, long from, long until) {
+    LongSortedSet some = stamps.isEmpty() ? stamps : stamps.subSet(from, until);
+    return some.isEmpty() ? 0 : some.lastLong();
   }
 }

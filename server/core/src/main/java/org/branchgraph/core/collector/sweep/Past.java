@@ -31,6 +31,8 @@ final class Past {
   /** What an earlier sweep left of their bodies, before a user created them again. */
   private final Set<ByteString> leftovers = new LinkedHashSet<>();
 
+  private final Set<ByteString> cleared = new HashSet<>();
+
   /** The entities whose leftovers are part of them: see {@link Rebirth}. */
   private final Set<String> reborn = new HashSet<>();
 
@@ -90,8 +92,14 @@ final class Past {
   private void note(String id, Version version) {
     boolean remains = Remains.areIn(version);
     since.merge(id, remains ? Remains.since(version.getRemains()) : version.getStamp(), Math::min);
-    if (remains && Keys.part(version.getKey()).isBody()) {
-      leftovers.add(Records.detached(version).getKey());
+    if (!version.hasValue() && Keys.part(version.getKey()).isBody()) {
+      // Versions come newest first, and a user's tombstone must go on standing for its commit.
+      ByteString key = Records.detached(version).getKey();
+      if (!remains) {
+        cleared.add(key);
+      } else if (!cleared.contains(key)) {
+        leftovers.add(key);
+      }
     }
   }
 }

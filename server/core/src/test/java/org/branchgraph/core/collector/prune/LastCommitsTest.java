@@ -12,7 +12,15 @@ import org.junit.jupiter.api.Test;
 class LastCommitsTest {
   @Test
   void roundThatComesToAnEntityTwiceKeepsItsTrace() {
-    Needs needs = new Needs(100, LongSortedSets.EMPTY_SET, -1, new Relatives(Stream.of()), 0, 0);
+    Needs needs =
+        new Needs(
+            100,
+            LongSortedSets.EMPTY_SET,
+            LongSortedSets.EMPTY_SET,
+            -1,
+            new Relatives(Stream.of()),
+            0,
+            0);
     Version tombstone = Version.newBuilder().setKey(Keys.header("gauge")).setStamp(7).build();
     LastCommits round = new LastCommits();
 

@@ -1,0 +1,92 @@
+package org.branchgraph.sim.sync;
+
+import static org.branchgraph.sim.sync.History.play;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A base that is a copy from another cluster serves as the original would. */
+class CopiedBasesTest {
+  @Test
+  void garbageThatOnlyTheCopyOfOneOfTwoBasesRemembersMakesNoConflict() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "wet");
+          lab.fork("basin/main", "dry");
+          lab.set("wet", "r0", 7);
+          lab.set("dry", "r1", 7);
+          lab.site.branch("dry").write(tx -> tx.create("scrap", "Note", Map.of()));
+          while (lab.site.graph("dry").entities().containsKey("scrap")) {
+            lab.site.world.sleep(1000);
+            lab.site.client.collect(false);
+          }
+          for (String study : List.of("dry", "wet")) {
+            lab.sync(study, home, "lab");
+            home.merge("lab/" + study, "main");
+          }
+          lab.age();
+          lab.merge("dry", "wet");
+          lab.sync("wet", home, "lab");
+
+          home.merge("lab/wet", "main");
+        });
+  }
+
+  @Test
+  void deletionIsNotDoubtedForAStampThatTheSideNeverInherited() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.set("main", "gauge", 1);
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.fork("basin/main", "variant");
+          home.set("main", "r0", 7);
+          home.fork("main", "wet");
+          home.set("wet", "r1", 7);
+          home.set("main", "r0", 8);
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "later");
+          home.backUp();
+          History heir = home.restored("heir");
+          heir.sync("main", lab, "basin");
+          heir.sync("wet", lab, "basin");
+          lab.merge("basin/wet", "study");
+          lab.merge("basin/wet", "variant");
+          lab.set("study", "gauge", 0);
+          lab.age();
+          lab.backUp();
+
+          lab.restored("restored").merge("study", "variant");
+        });
+  }
+
+  @Test
+  void replacedMirrorStaysABaseAfterARestore() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "r0", 7);
+          lab.sync("study", home, "lab");
+          home.merge("lab/study", "main");
+          lab.set("study", "r0", 8);
+          lab.backUp();
+          History newLab = lab.restored("newlab");
+          newLab.sync("study", home, "lab");
+          home.backUp();
+          History heir = home.restored("heir");
+          newLab.sync("study", heir, "lab");
+          heir.age();
+
+          heir.merge("lab/study", "main");
+        });
+  }
+}
