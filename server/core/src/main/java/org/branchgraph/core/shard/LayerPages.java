@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ahead commits just above the stamp may have been made so much earlier than their stamps
  *     say
  * @param era the pages lack only commits that were stamped in this era of the clock; 0 if unknown
+ * @param eraStart a lower stamp may lack commits of an earlier era, to what was not read
  * @param forgottenIn to a reader with an older catalog, an erased layer may look empty
  * @param wholeLayer one shard holds all of the layer
  * @param retired the layer's branch has been deleted, as far as the replica knows
@@ -30,6 +31,7 @@ public record LayerPages(
     long horizon,
     long ahead,
     long era,
+    long eraStart,
     long forgottenIn,
     boolean wholeLayer,
     boolean retired,
@@ -38,7 +40,7 @@ public record LayerPages(
     @Nullable Contention contention) {
 
   static LayerPages turnedBack(Contention contention) {
-    return new LayerPages(List.of(), 0, 0, 0, 0, 0, 0, 0, false, false, false, 0, contention);
+    return new LayerPages(List.of(), 0, 0, 0, 0, 0, 0, 0, 0, false, false, false, 0, contention);
   }
 
   public static LayerPages of(LayerPagesMessage message) {
@@ -54,6 +56,7 @@ public record LayerPages(
         message.getHorizon(),
         message.getAhead(),
         message.getEra(),
+        message.getEraStart(),
         message.getForgottenIn(),
         message.getWholeLayer(),
         message.getRetired(),
@@ -76,6 +79,7 @@ public record LayerPages(
         .setHorizon(horizon)
         .setAhead(ahead)
         .setEra(era)
+        .setEraStart(eraStart)
         .setForgottenIn(forgottenIn)
         .setWholeLayer(wholeLayer)
         .setRetired(retired)
@@ -95,6 +99,7 @@ public record LayerPages(
         Math.max(horizon, other.horizon),
         Math.max(ahead, other.ahead),
         era == other.era ? era : 0,
+        Math.max(eraStart, other.eraStart),
         Math.max(forgottenIn, other.forgottenIn),
         false,
         retired || other.retired,

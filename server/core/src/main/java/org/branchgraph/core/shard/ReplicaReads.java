@@ -185,6 +185,7 @@ public final class ReplicaReads {
         progress.getHorizon().getReads(),
         replica.aheadAt(stamp),
         validUntil >= progress.getEraStart() ? progress.getEra() : 0,
+        progress.getEraStart(),
         progress.getForgottenIn(),
         shard.getFrom() <= Keys.firstPosition(layer)
             && shard.getTo() >= Keys.firstPosition(layer + 1),

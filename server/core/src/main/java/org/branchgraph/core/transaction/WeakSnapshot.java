@@ -193,7 +193,7 @@ final class WeakSnapshot implements Snapshot {
     } else if (first && isPresent()) {
       views.branch(BranchRef.of(layers.branch()), deadline);
     }
-    fromAnotherEra |= reply.era() != era && !isPresent();
+    fromAnotherEra |= !isOfThisEra(reply) && !isPresent();
     noteAge(reply.ahead());
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     long horizon = Math.max(reply.horizon(), layers.catalog().view().horizon());
@@ -224,13 +224,18 @@ final class WeakSnapshot implements Snapshot {
       // A recent stamp can lack old commits, if theirs ran far ahead of the clock.
       boolean tooOld =
           stamp >= takenAt - Liveness.LEASE && ageGiven(reply.ahead()) >= STALE_AGE_MILLIS - 1;
-      if ((reply.era() == era && !tooOld) || mayBeStale || isPresent()) {
+      if ((isOfThisEra(reply) && !tooOld) || mayBeStale || isPresent()) {
         return reply;
       }
       Failure ageUnknown = UNAVAILABLE.because("the cluster's clock has just been set; try again");
-      if (first && !droppedBack) {
+      if (first && droppedBack) {
         stamp = 0;
-      } else if (tooOld || reply.newest() != 0 || era != clock.era()) {
+        droppedBack = false;
+        deadline.backOff(tries, ageUnknown);
+        continue;
+      } else if (first) {
+        stamp = 0;
+      } else if (tooOld || reply.newest() != 0 || era != clock.era() || reply.era() == era) {
         // Waiting helps only if the shard has yet to log this era, and nothing was missed.
         throw ageUnknown;
       }
@@ -239,6 +244,11 @@ final class WeakSnapshot implements Snapshot {
         deadline.backOff(tries, ageUnknown);
       }
     }
+  }
+
+  /** A stamp that was dropped back to may be from before, although what was read is unchanged. */
+  private boolean isOfThisEra(LayerPages reply) {
+    return reply.era() == era && !(droppedBack && stamp < reply.eraStart());
   }
 
   private Fallbacks.Offer offerFor(List<Span> spans, Deadline deadline) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Outages whose length the clocks do not show, since they are slow or set back afterwards. */
 class ClockRestartTest {
   private static final List<String> GAUGES = IntStream.range(0, 6).mapToObj(i -> "g" + i).toList();
+  private static final long NONE = Long.MAX_VALUE;
 
   @Test
   void aWeakReadHoldsEveryCommitThatIsOlderThanItsAge() {
@@ -59,6 +60,41 @@ class ClockRestartTest {
         read.rollback();
       }
     }
+  }
+
+  @Test
+  void aSnapshotsStampHoldsWhatItsAgeSaysAlsoOfWhatWasNotRead() {
+    Seeds.run(
+        60,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(3, 1));
+          SimBranch main = cluster.client().branch("main");
+          main.write(tx -> GAUGES.forEach(id -> tx.create(id, "Gauge", Map.of())));
+          world.sleep(3000);
+          long last = 0;
+          for (int level = 0; level < 20; level++) {
+            Map<String, Integer> props = Map.of("level", level);
+            last = main.write(tx -> GAUGES.forEach(id -> tx.set(id, props)));
+          }
+          cluster.nodes().forEach(node -> node.host().store().flush());
+          cluster.nodes().forEach(SimNode::crash);
+          world.sleep(10_000);
+          cluster.nodes().forEach(node -> node.host().setClockError(-60_000));
+          cluster.nodes().forEach(SimNode::start);
+
+          List<Promise<Long>> snapshots = new ArrayList<>();
+          for (int i = 0; i < 200; i++) {
+            world.sleep(25);
+            snapshots.add(world.lane().spawn(() -> freshSnapshot(cluster.client().branch(main))));
+          }
+          assertThat(Collections.min(Promise.awaitAll(snapshots))).isBetween(last, NONE - 1);
+        });
+  }
+
+  private static long freshSnapshot(SimBranch branch) {
+    SimTransaction read = branch.weak();
+    boolean served = ClientError.codeOf(() -> read.get("root")) == null;
+    return served && read.snapshotAgeMillis() <= 5000 ? read.snapshot() : NONE;
   }
 
   /** A majority restarts. Each other node is frozen meanwhile, or stays down. */
