@@ -146,6 +146,11 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   @Override
+  public boolean mayBeOld() {
+    return host.wal().seal().isBroken();
+  }
+
+  @Override
   public List<Integer> doubted() {
     // Until the seal is renewed, a restart would bring back the doubt about every member.
     boolean renewing = !host.doubts().includeAny(members.keySet()) && host.wal().seal().isBroken();

@@ -26,6 +26,9 @@ public interface Replication {
   /** Every member that a current catalog expects here is open, so no other log will be used. */
   void noteAllOpen();
 
+  /** Whether the folder shows traces of a restore, and has yet to catch up. */
+  boolean mayBeOld();
+
   /** The groups whose members here wait for every voter, since their disk may be old. */
   List<Integer> doubted();
 

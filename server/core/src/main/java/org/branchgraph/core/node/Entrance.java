@@ -16,6 +16,7 @@ import org.branchgraph.core.access.Authenticator;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -34,7 +35,7 @@ final class Entrance implements Frontend {
   private final Gateway gateway;
   private final Api api;
   private final Membership membership;
-
+  private final Replication replication;
   private final Authenticator authenticator;
   private final Set<Visit> visits = new LinkedHashSet<>();
   private boolean shut;
@@ -67,7 +68,8 @@ final class Entrance implements Frontend {
     }
   }
 
-  Entrance(Gateway gateway, Api api, Membership membership) {
+  Entrance(Gateway gateway, Api api, Membership membership, Replication replication) {
+    this.replication = replication;
     this.gateway = gateway;
     this.api = api;
     this.membership = membership;
@@ -111,16 +113,34 @@ final class Entrance implements Frontend {
       if (deadline.abandoned().getAsBoolean()) {
         throw UNAVAILABLE.because("the caller left before the call began");
       }
+    } else if (!method.equals(ClusterGrpc.getGetStatusMethod())) {
+      caller = confirmed(caller, token, deadline);
     }
     return api.call(method, caller, request, deadline);
   }
 
   @Override
   public Stream open(String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
-    Caller caller = authenticate(token, lane().deadline(OPEN_MILLIS));
+    Deadline deadline = lane().deadline(OPEN_MILLIS);
+    Caller caller = confirmed(authenticate(token, deadline), token, deadline);
     Visit visit = new Visit(token, gateway.sessions().open(caller, replies), ended);
     visits.add(visit);
     return visit;
+  }
+
+  /** A folder that was put back may have forgotten a revocation which this node had confirmed. */
+  private Caller confirmed(Caller caller, String token, Deadline deadline) {
+    if (!replication.mayBeOld() || gateway.catalog().ageMillis() != Long.MAX_VALUE) {
+      return caller;
+    }
+    try {
+      gateway.catalog().refresh(deadline);
+    } catch (Failure unanswered) {
+      throw UNAVAILABLE.because(
+          "this node's folder may be an old copy, and it has not heard from the catalog since it"
+              + " started; see `branchgraph status`");
+    }
+    return authenticator.known(token);
   }
 
   /** Ends the streams whose token is no longer good. */

@@ -86,7 +86,7 @@ public final class Node {
       services.registerOnControlLane();
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
-      Entrance entrance = new Entrance(gateway, api, membership);
+      Entrance entrance = new Entrance(gateway, api, membership, host.replication());
       catalog.watch(List.of(Table.TOKENS), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
@@ -169,7 +169,7 @@ public final class Node {
    * Checks tokens on the control lane, which a busy data lane does not hold up. Serves no calls.
    */
   public Frontend tokenChecks() {
-    return new Entrance(gateway(), new Api(), membership);
+    return new Entrance(gateway(), new Api(), membership, host.replication());
   }
 
   /** The control lane's, for jobs that run inside the node. Use it on that lane. */

@@ -96,6 +96,11 @@ public final class SimReplication {
       }
 
       @Override
+      public boolean mayBeOld() {
+        return replication.mayBeOld();
+      }
+
+      @Override
       public List<Integer> doubted() {
         return replication.doubted();
       }

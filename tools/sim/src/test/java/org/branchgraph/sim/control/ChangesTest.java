@@ -20,6 +20,7 @@ import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.ResolveChangeRequest;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.RevokeTokenRequest;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.api.Tag;
 import org.branchgraph.api.Ticket;
 import org.branchgraph.api.TokenInfo;
@@ -162,6 +163,41 @@ class ChangesTest {
           far.start();
           world.sleep(3000);
           SimClient otto = new SimClient(world, List.of(far), token.getSecret());
+          assertRefused(ErrorCode.DENIED, otto::branches);
+        });
+  }
+
+  @Test
+  void aNodeOnAnOldFolderServesNoTokenUntilItHasHeardFromTheCatalog() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimNode far = world.pick(cluster.nodes());
+          SimClient admin = cluster.client();
+          BranchInfo main = admin.branch("main").info();
+          TokenInfo token = admin.call(TokensGrpc.getCreateTokenMethod(), writer("otto"));
+          world.sleep(3000);
+          far.host().store().flush();
+          Runnable restore = far.host().backUp();
+          admin.call(
+              TokensGrpc.getRevokeTokenMethod(),
+              RevokeTokenRequest.newBuilder().setId(token.getId()).build());
+
+          restore.run();
+          cluster.isolate(List.of(far));
+          far.start();
+          world.sleep(15_000);
+          SimClient otto = new SimClient(world, List.of(far), token.getSecret());
+          assertRefused(ErrorCode.UNAVAILABLE, () -> otto.branch(main).weak().get("root"));
+          assertRefused(ErrorCode.UNAVAILABLE, () -> otto.branch("main"));
+          cluster
+              .client(far)
+              .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+
+          world.network().heal();
+          assertThat(cluster.client(far).branch("main").read(tx -> tx.get("root")).getId())
+              .isEqualTo("root");
           assertRefused(ErrorCode.DENIED, otto::branches);
         });
   }
