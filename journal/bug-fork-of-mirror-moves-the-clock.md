@@ -7,6 +7,11 @@ Those refusals are gone, since the partner's whole clock now leaps past the mirr
 
 **What a fix needs.** With one order of stamps, such a fork can only leap, or wait. Waiting refuses the fork for as long as the source is ahead, a month in
 `BackupChainTest.partnerWorksOnAMirrorOfAClusterWhoseClockWasOnceAheadAndAgesNothing`, and a partner needs forks most when its source is lost. The third way gives a fork two starting stamps, its own and its parent's.
-That changes what reads of the past, merges and sync files mean by a stamp, and I did not try it.
+It breaks the rule that a snapshot holds exactly the commits up to its stamp: the fork's own first commit would lie below commits that it inherits.
+
+So the fork's stamps must be ahead, and the partner's others can stay behind only if each line of forks has a time of its own. A shard closes one stamp for all of its branches, so that would be an offset,
+applied to every stamp that enters or leaves a mirror or a fork of one: in calls, sync files, backups, tags and the bases of merges. It was not built.
+
+On real processes with a source 25 s fast, `main` was stamped 23.6 s ahead after the fork. Reads at the present time and at that stamp, `digest`, `history` and a merge were all right.
 
 **Test.** `ForeignClockTest.aForkOfAMirrorLeavesThePartnersOwnStampsAlone`, marked as expected to fail.

@@ -30,6 +30,7 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot is what its stamp, its age or its time says. */
 class TrueSnapshotsTest {
@@ -161,15 +162,27 @@ class TrueSnapshotsTest {
 
   @Test
   void aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed() {
-    Stage.play(stage -> readAfterSuspension(stage, true));
+    Stage.play(stage -> readAfterSuspension(stage, Client.AWAKE));
   }
 
   @Test
   void aNewClientOfASuspendedNodeIsToldTheTrueAge() {
-    Stage.play(stage -> readAfterSuspension(stage, false));
+    Stage.play(stage -> readAfterSuspension(stage, Client.NEW));
   }
 
-  private static void readAfterSuspension(Stage stage, boolean connectedBefore) {
+  @Test
+  @ExpectedToFail("neither sees anything that it would not see in a cut without a suspension")
+  void aClientThatWasSuspendedWithItsNodeIsToldTheTrueAge() {
+    Stage.play(stage -> readAfterSuspension(stage, Client.SUSPENDED));
+  }
+
+  private enum Client {
+    NEW,
+    AWAKE,
+    SUSPENDED
+  }
+
+  private static void readAfterSuspension(Stage stage, Client client) {
     SimBranch fork = stage.main.fork("fork");
     SimNode node = stage.node(2);
     // So that it has no other client.
@@ -178,8 +191,11 @@ class TrueSnapshotsTest {
     stage.cluster.awaitHealthy();
     stage.world.sleep(5000);
     SimBranch reader = stage.cluster.client(node).withTimeout(1000).branch(fork);
-    if (connectedBefore) {
+    if (client != Client.NEW) {
       reader.weak().get(stage.left);
+    }
+    if (client == Client.SUSPENDED) {
+      reader.weak().heardLate(20_000);
     }
     stage.cluster.isolate(List.of(node));
     Promise<Done> resumed =
