@@ -371,3 +371,7 @@ Each of the ten bugs that a reviewing model had planted in the consensus was pla
 ## The round trip's excuse for a deletion
 
 `RoundTripTest` no longer allows the original a conflict with a deletion that the heir lacks: [its cause](bug-study-meets-pruned-remains.md) is fixed. Where the original says `deleted or collected`, the heir may still lack the conflict. That can now be said of a target too.
+
+## A full accept queue
+
+`TransportTest.aFrozenPeerWhoseAcceptQueueIsFullIsStillInReach` is now named `…OthersFilledBeforeTheFirstDialIsInReach`, and is otherwise the same, mark included. A new test beside it has the peer's own dials fill the queue.
