@@ -1,12 +1,12 @@
 package org.branchgraph.bench.probe;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.client.Isolation.STRONG;
 
 import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,7 +16,9 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Condition;
 import org.branchgraph.client.ConditionFailedException;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.client.UnavailableException;
 
 /** Clients that all take from one reservoir if it has enough, each waiting for its answer. */
 final class ReservoirProbe {
@@ -54,8 +56,7 @@ final class ReservoirProbe {
     ReservoirProbe probe = new ReservoirProbe(branch, period);
     Stream.generate(probe::startClient).limit(CROWD).toList().forEach(CompletableFuture::join);
     long takes = probe.takes.sum();
-    Object left = branch.run(STRONG, tx -> tx.get("root").orElseThrow().props().get("level"));
-    checkState(Objects.equals(left, level - SHARE * takes), "takes were lost");
+    checkState(level(branch) == level - SHARE * takes, "takes were lost");
     return takes;
   }
 
@@ -63,6 +64,25 @@ final class ReservoirProbe {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     take(done);
     return done;
+  }
+
+  /** The crowd overloads a slow machine, which should only lower the figure. */
+  private void goOnAfter(Throwable overload, CompletableFuture<Boolean> done) {
+    try {
+      if (overload instanceof OutcomeUnknownException unknown) {
+        Patience.resolve(unknown).ifPresent(stamp -> takes.increment());
+      }
+      level(branch);
+      take(done);
+    } catch (RuntimeException e) {
+      done.completeExceptionally(e);
+    }
+  }
+
+  /** Waits until the cluster answers. */
+  private static long level(Branch branch) {
+    return Patience.read(
+        branch, tx -> (long) requireNonNull(tx.get("root").orElseThrow().props().get("level")));
   }
 
   private void take(CompletableFuture<Boolean> done) {
@@ -78,6 +98,9 @@ final class ReservoirProbe {
                 take(done);
               } else if (cause == null || cause instanceof ConditionFailedException) {
                 done.complete(true);
+              } else if (cause instanceof UnavailableException
+                  || cause instanceof OutcomeUnknownException) {
+                Thread.startVirtualThread(() -> goOnAfter(cause, done));
               } else {
                 done.completeExceptionally(cause);
               }
