@@ -9,4 +9,4 @@ and one request may have 5/8 of the heap.
 **Fix.** It reckons three states at their [decoded size](bug-long-lists-exhaust-heap.md), and five copies of the largest single thing that it writes. Undoing the budget would have let merges exhaust the heap again.
 With 256 MiB, an entity with 15 MiB of text is still refused, by the stated limit for one request; with 512 MiB the largest legal one is merged.
 
-**Test.** `LargeEntityMemoryTest.aLargeEntityIsMergedOnASmallHeap`.
+**Test.** `LargeEntityMemoryTest.aLargeEntityIsMergedOnASmallHeap`, and `theLargestEntityIsMergedOnTheHeapThatTookIt` for 512 MiB.

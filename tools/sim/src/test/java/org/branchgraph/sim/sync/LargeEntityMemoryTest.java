@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -7,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.HistoryRequest;
 import org.branchgraph.api.MergeRequest;
@@ -19,6 +22,8 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One entity cannot be split, so a heap that took it must also serve it. */
 class LargeEntityMemoryTest {
@@ -37,6 +42,30 @@ class LargeEntityMemoryTest {
 
           var request = MergeRequest.newBuilder().setSource("wet").setTarget("main");
           site.client.call(MergesGrpc.getMergeMethod(), request.build());
+          assertThat(site.digest("main")).isEqualTo(site.digest("wet"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 15})
+  void theLargestEntityIsMergedOnTheHeapThatTookIt(int props) {
+    play(
+        512 * MIB,
+        site -> {
+          SimBranch main = site.branch("main");
+          Function<String, Map<String, String>> texts =
+              letter ->
+                  IntStream.range(0, props)
+                      .boxed()
+                      .collect(toMap(i -> "s" + i, i -> letter.repeat((16 * MIB - 4096) / props)));
+          main.write(tx -> tx.create("a", "T", texts.apply("x")));
+          SimBranch wet = main.fork("wet");
+          wet.write(tx -> tx.set("a", texts.apply("y")));
+          wet.write(tx -> tx.setContent("a", ByteString.copyFrom(new byte[16 * MIB])));
+          wet.write(tx -> tx.create("b", "T", texts.apply("z")));
+          main.write(tx -> tx.set("a", texts.apply("w")));
+
+          new Merges(site).merge("wet", "main", MergeRequest.Side.SOURCE);
           assertThat(site.digest("main")).isEqualTo(site.digest("wet"));
         });
   }

@@ -17,6 +17,7 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
@@ -38,6 +39,23 @@ class RoundTripTest {
           .filter(each -> disjoint(List.of(without), List.of(each.getSource(), each.getTarget())))
           .map(each -> String.join(" ", each.getKind(), each.getId(), each.getName()))
           .collect(Collectors.toSet());
+    }
+
+    List<MergeConflict> doubts() {
+      return result.getConflictsList().stream()
+          .filter(each -> List.of(each.getSource(), each.getTarget()).contains(UNSURE))
+          .toList();
+    }
+
+    /** An entity that a target may have collected comes back with more than a deleted one. */
+    MergeResult apartFrom(List<MergeConflict> doubts) {
+      Set<String> ids = doubts.stream().map(MergeConflict::getId).collect(Collectors.toSet());
+      MergeResult.Builder rest = result.toBuilder().clearConflicts().clearConflictCount();
+      result.getConflictsList().stream()
+          .filter(each -> !each.getKind().equals("entity") || !ids.contains(each.getId()))
+          .forEach(rest::addConflicts);
+      boolean bringsMore = doubts.stream().anyMatch(each -> each.getTarget().equals(UNSURE));
+      return (bringsMore ? rest.clearEntities().clearLinks() : rest).build();
     }
   }
 
@@ -172,7 +190,8 @@ class RoundTripTest {
             assertThat(restored.disputes()).as(merge).containsAll(original.disputes(UNSURE));
           } else if (withMirrors && !restored.disputes().equals(restored.disputes(UNSURE))) {
             assertThat(restored.disputes()).as(merge).containsAll(original.disputes());
-            assertThat(original.disputes()).as(merge).containsAll(restored.disputes(UNSURE));
+            List<MergeConflict> doubts = restored.doubts();
+            assertThat(restored.apartFrom(doubts)).as(merge).isEqualTo(original.apartFrom(doubts));
           } else {
             assertThat(restored).as(merge).isEqualTo(original);
           }

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
@@ -216,21 +215,6 @@ final class Twins {
     }
     Set<MergeConflict> twins = tryOut(plain, twinSource, target, prefer);
     merges++;
-    // The same conflict may name the collector as a possible cause of the deletion.
-    conflicts =
-        conflicts.stream()
-            .map(
-                ours ->
-                    twins.stream()
-                        .filter(
-                            twin ->
-                                varied
-                                    && ours.getSource().equals("deleted or collected")
-                                    && twin.getSource().equals("deleted")
-                                    && twin.getId().equals(ours.getId()))
-                        .findFirst()
-                        .orElse(ours))
-            .collect(Collectors.toSet());
     if (conflicts.equals(twins)) {
       compared++;
       new Merges(place.site).merge(source, target, prefer);
