@@ -1,14 +1,19 @@
-# A large merge makes its target unavailable
+# A large merge made its target unavailable
 
-**Found by** the developers, who listed it as a limit. **This is still open.**
+**Found by** the developers, who listed it as a limit. **One case is still open.**
 
-**Cause.** All its records get one stamp, so the target takes no commit until they are copied. Calls that wait longer than their timeout fail.
+**Cause.** All its records get one stamp, so the target took no commit until they were copied. Calls that waited longer than their timeout failed.
 
-**Fix.** None yet. The spool could be put into a stage on the target's shards before the freeze, so that the decision only names it. But stages were made for tombstones. Reads of one return no content, the index of types does not know its headers,
-and pruning does not wait for it to drain. Each of these would turn a stall into a wrong answer, and there was no time to change and test them.
+**Fix.** The spool goes into a [stage](staged-commits.md) on the target's shards before the freeze. The decision stays in the catalog, and one piece on each shard then adopts the stage.
+A shard that has lost its stage says so, and the spool is copied as before. So recovery is unchanged, and a job that an earlier build decided is finished in the old way.
 
-A large delete is staged already, and locks its branch only for the step that commits it.
+Stages were made for tombstones. They now hold content, their pages keep a read's limit and room, a scan by type ignores its index while one drains, and pruning stays below its stamp.
 
-**Cost.** None.
+**Cost.** A third copy on disk until it is drained. Meanwhile the target's shards do not split, and `diff`, `merge` and incremental syncs wait. An earlier build would ignore the adoption, so folders have format 4 and the wire has version 5.
 
-**Test.** `MergeProgressTest.targetOfALargeMergeTakesCommitsMeanwhile`, marked as expected to fail.
+**Other ways.** An ordinary staged commit would have had to pass the freeze, and would have made a second kind of decision for the janitor to recover.
+
+**Still open.** A merge that the target's commits have spoilt twice freezes the target for its third comparison and its copy, since it could otherwise starve. It would have to decide again only what those commits touched, and the search for cuts is not local.
+Without room for the stage it also copies under the freeze.
+
+**Test.** `MergeProgressTest.targetOfALargeMergeTakesCommitsMeanwhile` and `StagedMergeTest`. `MergeProgressTest.targetThatKeepsOvertakingALargeMergeTakesCommitsMeanwhile` is marked as expected to fail.

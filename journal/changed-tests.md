@@ -375,3 +375,13 @@ Each of the ten bugs that a reviewing model had planted in the consensus was pla
 ## A full accept queue
 
 `TransportTest.aFrozenPeerWhoseAcceptQueueIsFullIsStillInReach` is now named `…OthersFilledBeforeTheFirstDialIsInReach`, and is otherwise the same, mark included. A new test beside it has the peer's own dials fill the queue.
+
+Where the heir has a `deleted or collected` conflict, all else in the two results must again be equal. Only the counts may differ, and only if it is the target that is in doubt, since more comes back then.
+
+## Folder format 4
+
+`DataFolderTest` and `DataFormatTest` expect an opened folder to say format 4, and the unknown format that is refused is now 5.
+
+## The twins' excuse for a doubted deletion
+
+In varied histories `Twins` took `deleted or collected` for the twin's `deleted`. It now demands the same words.

@@ -57,9 +57,9 @@ final class DataFolder implements AutoCloseable {
   /**
    * Rises with every change that an older release would misread. Folders of format 2 also say 1.
    */
-  private static final String FORMAT = "3";
+  private static final String FORMAT = "4";
 
-  private static final Set<String> FORMATS_READ = Set.of("1", FORMAT);
+  private static final Set<String> FORMATS_READ = Set.of("1", "3", FORMAT);
   private static final String DESCRIPTION = "node.properties";
   private static final String SET_ASIDE = "set-aside-";
   private static final String STOPPING = "stopping";
@@ -100,10 +100,11 @@ final class DataFolder implements AutoCloseable {
     var folder = new DataFolder(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
     try {
       folder.acquire();
-      boolean current = folder.checkedFormat(address).equals(FORMAT);
+      String format = folder.checkedFormat(address);
       FileSeal.inspect(folder.log());
-      if (!current) {
-        if (RocksStore.holdsData(folder.store())) {
+      if (!format.equals(FORMAT)) {
+        // From format 3 on, an upgrade moves no data.
+        if (!format.equals("3") && RocksStore.holdsData(folder.store())) {
           check.run(folder);
         }
         folder.describe(address);

@@ -18,10 +18,10 @@ class DataFolderTest {
 
   @Test
   void refusesAnUnknownFormat() throws IOException {
-    Files.writeString(dir.resolve("node.properties"), "format=4\naddress=" + ADDRESS);
+    Files.writeString(dir.resolve("node.properties"), "format=5\naddress=" + ADDRESS);
     assertThatIOException()
         .isThrownBy(() -> DataFolder.open(dir, ADDRESS))
-        .withMessageContaining("format 4");
+        .withMessageContaining("format 5");
     assertThat(dir.resolve("data")).doesNotExist();
   }
 
@@ -33,7 +33,7 @@ class DataFolderTest {
     assertThat(description).content().contains("format=1");
 
     DataFolder.open(dir, ADDRESS).close();
-    assertThat(description).content().contains("format=3", ADDRESS);
+    assertThat(description).content().contains("format=4", ADDRESS);
   }
 
   @Test

@@ -117,7 +117,7 @@ class DataFormatTest {
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();
-    assertThat(dir.resolve("node-0/node.properties")).content().contains("format=3");
+    assertThat(dir.resolve("node-0/node.properties")).content().contains("format=4");
     Path config = cluster.clientConfig();
     try (Database db = cluster.connect()) {
       assertThat(digests(db)).isEqualTo(format.equals("3") ? DIGESTS_OF_3 : DIGESTS);

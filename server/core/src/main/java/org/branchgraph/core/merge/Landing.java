@@ -1,6 +1,7 @@
 package org.branchgraph.core.merge;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
@@ -11,12 +12,14 @@ import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Attribution;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.LayerStates;
 import org.branchgraph.core.sync.LayerWriter;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.StagedCommit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ final class Landing {
   private final int target;
   private final int pieceRecords;
   private float shareCopied;
+  private @Nullable StagedCommit staged;
 
   Landing(Driver driver, int pieceRecords) {
     this.driver = driver;
@@ -66,6 +70,25 @@ final class Landing {
     }
   }
 
+  /**
+   * Gives the target's shards the spool while they still take commits, so that the freeze need not
+   * last for a copy. If they lose it, the spool is copied after all.
+   */
+  void stage(Spool spool) {
+    StagedCommit commit = gateway.transactions().stage(target, false);
+    staged = commit;
+    copy(spool, records -> records.forEach(commit::write));
+    commit.flush();
+  }
+
+  /** Discards what was staged, unless it is part of the target by now. */
+  void unstage() {
+    if (staged != null) {
+      staged.close();
+      staged = null;
+    }
+  }
+
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
   void commit(Caller caller, MergeResult result, long settledAt) {
     tell(LayerHold.Phase.SEALED);
@@ -83,7 +106,7 @@ final class Landing {
           job.setSettledAt(settledAt)
               .getEndingBuilder()
               .setResult(result.toBuilder().setStamp(stamp));
-          job.setCopied(false);
+          job.setCopied(false).setStage(staged == null ? 0 : staged.id());
         });
   }
 
@@ -108,14 +131,16 @@ final class Landing {
   }
 
   private void copy(long stamp) {
-    driver.report(MergeProgress.Phase.WRITING, () -> shareCopied);
     driver.lease(() -> gateway.transactions().lease(stamp - 1));
     // A target that was deleted meanwhile is finished too, since it may have forks or come back.
     if (gateway.catalog().view().branch(target) != null) {
       announce(gateway, driver.job(), driver.step());
       LayerWriter pieces =
           new LayerWriter(gateway.router(), target, driver.job().getEpoch(), stamp);
-      new Spool(driver, pieceRecords).copyTo(pieces, share -> shareCopied += (float) share);
+      long stage = driver.job().getStage();
+      if (stage == 0 || !pieces.adopt(stage, driver.step())) {
+        copy(new Spool(driver, pieceRecords), records -> pieces.put(records, driver.step()));
+      }
     }
     // Before the release, or weak reads could stay behind later commits.
     driver.change(
@@ -126,6 +151,12 @@ final class Landing {
             update.put(branch.toBuilder().clearReadableUntil());
           }
         });
+  }
+
+  private void copy(Spool spool, Consumer<List<Version>> into) {
+    shareCopied = 0;
+    driver.report(MergeProgress.Phase.WRITING, () -> shareCopied);
+    spool.copyTo(into, share -> shareCopied += (float) share);
   }
 
   /** Lets the target's shards serve the stamp before a decided merge. Anybody may tell them. */

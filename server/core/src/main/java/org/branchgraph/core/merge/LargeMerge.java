@@ -70,6 +70,7 @@ final class LargeMerge {
       landing.finish();
       source.release(mergedAt, driver.step());
     } finally {
+      landing.unstage();
       driver.stop();
     }
   }
@@ -86,6 +87,7 @@ final class LargeMerge {
           return merge.marks();
         }
         landing.thaw();
+        landing.unstage();
       }
     } catch (Failure failure) {
       Failure noRoom = failure.isTransient() ? lackOfRoom() : null;
@@ -157,11 +159,32 @@ final class LargeMerge {
     if (noRoom != null) {
       throw noRoom;
     }
+    stage(spool);
     if (!catchUp(merge, spool)) {
       return null;
     }
     landing.commit(caller, result, settledAt);
     return merge;
+  }
+
+  /** It takes room for a third copy, and gains nothing if the target is frozen already. */
+  private void stage(Spool spool) {
+    Job job = driver.job();
+    CatalogView view = gateway.catalog().view();
+    if (job.getEpoch() != 0
+        || RoomCheck.refusal(gateway.rpc(), view, job.getTarget(), 2 * spool.flushedBytes())
+            != null) {
+      return;
+    }
+    try {
+      landing.stage(spool);
+    } catch (Failure failure) {
+      // A shard has split, or has not heard from this node for long.
+      if (failure.kind() != Failure.Kind.CONFLICT) {
+        throw failure;
+      }
+      landing.unstage();
+    }
   }
 
   private static Outcome whileWanted(Merge merge, Outcome outcome) {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.branch.Layers;
@@ -132,8 +133,8 @@ final class Spool implements Outcome {
     return false;
   }
 
-  /** Writes the records into a layer, and reports the share of the keys that each page covered. */
-  void copyTo(LayerWriter target, DoubleConsumer progress) {
+  /** Hands over the records, and reports the share of the keys that each page covered. */
+  void copyTo(Consumer<List<Version>> target, DoubleConsumer progress) {
     Parallel.forEach(
         gateway.lane(),
         Slices.of(FIBERS),
@@ -148,13 +149,13 @@ final class Spool implements Outcome {
   }
 
   /** Returns only where the page ended. */
-  private Page copyPage(Span span, LayerWriter target) {
+  private Page copyPage(Span span, Consumer<List<Version>> target) {
     try (Account account = gateway.heap().open()) {
       Deadline paid = driver.step().chargedTo(account);
       ScanSpec spec = stored().spec(bufferRecords, true).setSince(KEPT).build();
       Page page = gateway.reader().layers().scan(spec, span, paid);
       account.cover((long) COPIES * page.bytes(), paid);
-      target.put(Pages.versions(page), driver.step());
+      target.accept(Pages.versions(page));
       return Pages.EMPTY.resumingAt(page.getResume());
     }
   }

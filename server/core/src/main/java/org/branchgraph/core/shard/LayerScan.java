@@ -66,7 +66,8 @@ final class LayerScan {
     this.spec = spec;
     this.stamp = stamp;
     staged = replica.state.stages.committed(spec.getLayer());
-    this.positions = positions;
+    // The positions of a type say nothing of staged headers.
+    this.positions = staged.isEmpty() ? positions : null;
     usesRows = canUseRows(spec);
   }
 
@@ -198,9 +199,14 @@ final class LayerScan {
       return storedPage(span);
     }
     requireLeaveToWait();
-    long at = staged.get(stage).stage().getStamp();
+    StagedRecords records = staged.get(stage);
+    long at = records.stage().getStamp();
     Page pending =
-        at > Math.max(spec.getSince(), span.since()) ? staged.get(stage).page(span) : Pages.EMPTY;
+        at <= Math.max(spec.getSince(), span.since())
+            ? Pages.EMPTY
+            : at > stamp
+                ? records.page(span, 1, record -> record)
+                : records.page(span, spec.getLimit(), record -> asRead(records, record));
     if (pending.getCount() == 0) {
       return page(span, stage + 1);
     } else if (at > stamp) {
@@ -213,6 +219,15 @@ final class LayerScan {
     visited += pending.getCount();
     bytes += pending.bytes();
     return page;
+  }
+
+  private Version asRead(StagedRecords records, Version record) {
+    requireRoom(record.getValue().size() + record.getRemains().size());
+    if (!wantsContent(Keys.part(record.getKey())) || !hasContent(record)) {
+      return record;
+    }
+    Version whole = records.withContent(record);
+    return whole.getContent().isEmpty() ? withContent(record.getKey(), record) : whole;
   }
 
   private Page storedPage(Span span) {
@@ -388,20 +403,30 @@ final class LayerScan {
   }
 
   private void addWithContent(PageWriter page, ByteString key, Version version) {
-    page.add(
-        key,
-        version.toBuilder()
-            .setContent(UnsafeByteOperations.unsafeWrap(content(key, version)))
-            .build());
+    page.add(key, withContent(key, version));
+  }
+
+  private Version withContent(ByteString key, Version version) {
+    return version.toBuilder()
+        .setContent(UnsafeByteOperations.unsafeWrap(content(key, version)))
+        .build();
+  }
+
+  /** Also makes sure that there is room for it. */
+  private boolean hasContent(Version version) {
+    if (!version.hasValue() && !Remains.areIn(version)) {
+      return false;
+    } else if (spec.getRoom() > 0) {
+      requireRoom(
+          Protos.parse(ContentRef.parser(), Remains.uncollected(version).getValue()).getSize());
+    }
+    return true;
   }
 
   /** A sweep leaves content where it is, so that of remains may lie under an earlier version. */
   private byte[] content(ByteString key, Version version) {
-    if (!version.hasValue() && !Remains.areIn(version)) {
+    if (!hasContent(version)) {
       return new byte[0];
-    } else if (spec.getRoom() > 0) {
-      requireRoom(
-          Protos.parse(ContentRef.parser(), Remains.uncollected(version).getValue()).getSize());
     }
     requireLeaveToWait();
     byte[] stored = Keys.stored(spec.getLayer(), key, version.getStamp());

@@ -396,6 +396,8 @@ final class Leader {
     log(Upkeep.newBuilder().setRewrite(rewrite));
     if (!state.admits(rewrite)) {
       throw CONFLICT.because("a later job has taken over the branch, or it is gone");
+    } else if (rewrite.getStage() != 0 && !state.stages.wasCommitted(rewrite.getStage())) {
+      throw CONFLICT.because("shard " + replica.id() + " has discarded the staged records");
     }
   }
 

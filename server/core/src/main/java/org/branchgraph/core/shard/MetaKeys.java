@@ -21,6 +21,7 @@ record MetaKeys(int shard) {
   private static final char STAGED = 'u';
   private static final byte STAGED_GUARD = 0;
   private static final byte STAGED_RECORD = 1;
+  private static final byte STAGED_CONTENT = 2;
 
   byte[] progress() {
     return start(PROGRESS, 0).array();
@@ -64,6 +65,15 @@ record MetaKeys(int shard) {
     return staged(stage, STAGED_RECORD, key);
   }
 
+  byte[] stagedContent(long stage, ByteString key) {
+    return staged(stage, STAGED_CONTENT, key);
+  }
+
+  /** A stage's records, from this key up to that one. */
+  KeyRange stagedRecords(long stage, ByteString from, ByteString to) {
+    return new KeyRange(Column.META, stagedRecord(stage, from), stagedRecord(stage, to));
+  }
+
   KeyRange guards(long stage) {
     return new KeyRange(
         Column.META,
@@ -71,12 +81,12 @@ record MetaKeys(int shard) {
         stagedRecord(stage, ByteString.EMPTY));
   }
 
-  /** A stage's guards and records. */
+  /** A stage's guards, records and contents. */
   KeyRange allStaged(long stage) {
     return new KeyRange(
         Column.META,
         staged(stage, STAGED_GUARD, ByteString.EMPTY),
-        stagedRecord(stage, Spans.all().getTo()));
+        stagedContent(stage, Spans.all().getTo()));
   }
 
   private byte[] staged(long stage, byte kind, ByteString rest) {

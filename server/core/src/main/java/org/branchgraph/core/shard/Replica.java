@@ -257,6 +257,13 @@ public final class Replica implements StateMachine {
     return state.stages.committed(layer).stream().anyMatch(each -> each.stage().getStamp() > since);
   }
 
+  /** The stamp up to which the store itself has all that was committed, prepares aside. */
+  public long drainedUntil() {
+    return state.stages.committed(0).stream()
+        .mapToLong(each -> each.stage().getStamp() - 1)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** About how much has been removed from the store since {@link #reclaiming}. */
   public long freedBytes() {
     return state.freedBytes;

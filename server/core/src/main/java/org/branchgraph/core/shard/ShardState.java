@@ -297,10 +297,10 @@ final class ShardState {
         case DRAIN ->
             stages.drain(
                 batch,
-                (stage, records) ->
+                (stage, writes) ->
                     store(
-                        piece(stage.getLayer(), stage.getId(), stage.getStamp())
-                            .setRecords(records)
+                        writes
+                            .addTo(piece(stage.getLayer(), stage.getId(), stage.getStamp()))
                             .build()));
         case CLOSE, KIND_NOT_SET -> {}
       }
@@ -310,7 +310,8 @@ final class ShardState {
       int layer = rewrite.getLayer();
       if (admits(rewrite) && rewrite.getPieceOf() != 0) {
         noteStamp(layer, rewrite.getPieceOf());
-        Commit.Builder piece = piece(layer, rewrite.getEpoch(), rewrite.getPieceOf());
+        Commit.Builder piece =
+            piece(layer, rewrite.getEpoch(), rewrite.getPieceOf()).setStage(rewrite.getStage());
         commit(Writes.of(rewrite.getPutsList()).addTo(piece).build());
       } else if (admits(rewrite)) {
         freedBytes += rewrite.getFreedBytes();

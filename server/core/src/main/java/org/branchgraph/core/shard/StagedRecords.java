@@ -2,18 +2,21 @@ package org.branchgraph.core.shard;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
-import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
 /**
@@ -27,8 +30,13 @@ record StagedRecords(Store store, MetaKeys keys, Stage stage) {
       Comparator.comparing(Version::getKey, Spans.ORDER)
           .thenComparing(Comparator.comparingLong(Version::getStamp).reversed());
 
-  /** The span's first records, under the commit's stamp. */
-  Page page(Span span) {
+  /**
+   * The span's first records, under the commit's stamp and without content.
+   *
+   * @param limit 0 for none
+   * @param each is given every record, and says what the page is to have
+   */
+  Page page(Span span, int limit, UnaryOperator<Version> each) {
     ByteString from = Comparators.max(span.getFrom(), stage.getDrainedTo(), Spans.ORDER);
     if (Spans.ORDER.compare(from, span.getTo()) >= 0) {
       return Pages.EMPTY;
@@ -36,19 +44,30 @@ record StagedRecords(Store store, MetaKeys keys, Stage stage) {
     byte[] first = keys.stagedRecord(stage.getId(), from);
     int offset = first.length - from.size();
     PageWriter page = new PageWriter();
-    try (Cursor cursor =
-        store.scan(
-            new KeyRange(Column.META, first, keys.stagedRecord(stage.getId(), span.getTo())))) {
+    int most = limit > 0 ? Math.min(limit, PAGE_RECORDS) : PAGE_RECORDS;
+    try (Cursor cursor = store.scan(keys.stagedRecords(stage.getId(), from, span.getTo()))) {
       for (; cursor.valid(); cursor.next()) {
         byte[] stored = cursor.key();
         ByteString key = ByteString.copyFrom(stored, offset, stored.length - offset);
-        if (page.count() == PAGE_RECORDS || page.bytes() >= PAGE_BYTES) {
+        if (page.count() == most || page.bytes() >= PAGE_BYTES) {
           return page.build(key);
         }
-        page.add(key, StoredValues.version(stage.getStamp(), cursor.value()));
+        Version record = StoredValues.version(stage.getStamp(), cursor.value());
+        page.add(each.apply(record.toBuilder().setKey(key).build()));
       }
     }
     return page.build();
+  }
+
+  /** It stays without if the stage has none for it, or has been drained meanwhile. */
+  Version withContent(Version record) {
+    byte[] content =
+        Keys.part(record.getKey()) == Part.CONTENT
+            ? store.get(Column.META, keys.stagedContent(stage.getId(), record.getKey()))
+            : null;
+    return content == null
+        ? record
+        : record.toBuilder().setContent(UnsafeByteOperations.unsafeWrap(content)).build();
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -65,6 +66,11 @@ final class Stages {
     }
   }
 
+  /** One that has been drained keeps its stamp. */
+  boolean wasCommitted(long id) {
+    return stages.getOrDefault(id, Stage.getDefaultInstance()).getStamp() != 0;
+  }
+
   /** Those of the layer; for layer 0, of every layer. */
   List<StagedRecords> committed(int layer) {
     return stages.isEmpty()
@@ -89,6 +95,10 @@ final class Stages {
         .forEach(key -> batch.put(Column.META, keys.guard(id, key), new byte[0]));
     for (Version write : staging.getWritesList()) {
       batch.put(Column.META, keys.stagedRecord(id, write.getKey()), StoredValues.of(write));
+      if (!write.getContent().isEmpty()) {
+        batch.put(
+            Column.META, keys.stagedContent(id, write.getKey()), write.getContent().toByteArray());
+      }
     }
     put(stage.toBuilder().setRenewedAt(Math.max(now, stage.getRenewedAt())), batch);
   }
@@ -133,7 +143,9 @@ final class Stages {
   private boolean mayGuardRecordsOf(Stage guarding, Stage written) {
     KeyRange range = keys.guards(guarding.getId());
     try (Cursor guards = store.scan(range);
-        Cursor records = store.scan(keys.allStaged(written.getId()))) {
+        Cursor records =
+            store.scan(
+                keys.stagedRecords(written.getId(), ByteString.EMPTY, Spans.all().getTo()))) {
       for (int seen = 0; guards.valid() && seen < GUARDS_COMPARED_MAX; guards.next(), seen++) {
         ByteString entity = ByteString.copyFrom(guards.key()).substring(range.from().length);
         byte[] first = keys.stagedRecord(written.getId(), entity);
@@ -151,10 +163,10 @@ final class Stages {
   /**
    * Hands over the next records of a committed stage, which the caller stores in the same batch.
    */
-  void drain(Batch batch, BiConsumer<Stage, ByteString> layer) {
+  void drain(Batch batch, BiConsumer<Stage, Writes> layer) {
     for (StagedRecords records : committed(0)) {
-      Page page = records.page(Spans.all());
-      layer.accept(records.stage(), page.getRecords());
+      Page page = records.page(Spans.all(), 0, records::withContent);
+      layer.accept(records.stage(), Writes.of(Pages.versions(page)));
       if (page.isLast()) {
         end(records.stage(), batch);
       } else {

@@ -14,6 +14,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.LayerStates;
 import org.branchgraph.core.shard.ReplicaStatus;
@@ -54,6 +55,36 @@ public final class LayerWriter {
     return rewrite(versions, Rewrite.Builder::addAllPuts, deadline);
   }
 
+  /** Makes a stage's records pieces of the commit. False if some shard no longer has them. */
+  public boolean adopt(long stage, Deadline deadline) {
+    Upkeep upkeep = Upkeep.newBuilder().setRewrite(rewrite().setStage(stage)).build();
+    Function<Shard, ReplicaStatus> send =
+        shard ->
+            Router.requireUnsplit(
+                layer,
+                shard,
+                router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline));
+    try {
+      router.routed(
+          deadline,
+          map ->
+              Promise.awaitAll(
+                  map.shardsOf(layer).stream()
+                      .map(shard -> router.lane().spawn(() -> send.apply(shard)))
+                      .toList()));
+      return true;
+    } catch (Failure failure) {
+      if (failure.kind() != CONFLICT) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private Rewrite.Builder rewrite() {
+    return Rewrite.newBuilder().setLayer(layer).setEpoch(epoch).setPieceOf(pieceOf);
+  }
+
   void remove(List<Version> versions, Deadline deadline) {
     rewrite(versions, Rewrite.Builder::addAllRemovals, deadline);
   }
@@ -73,10 +104,8 @@ public final class LayerWriter {
       Deadline deadline) {
     Function<Batch, Long> send =
         batch -> {
-          Rewrite.Builder rewrite =
-              Rewrite.newBuilder().setLayer(layer).setEpoch(epoch).setPieceOf(pieceOf);
           Upkeep upkeep =
-              Upkeep.newBuilder().setRewrite(fill.apply(rewrite, batch.versions())).build();
+              Upkeep.newBuilder().setRewrite(fill.apply(rewrite(), batch.versions())).build();
           return router.leaderCall(batch.shard(), ShardCalls.UPKEEP, upkeep, deadline).getClock();
         };
     try {

@@ -60,6 +60,10 @@ public final class StagedCommit implements AutoCloseable {
     router.lane().schedule(RENEWAL_MILLIS, this::keepAlive);
   }
 
+  public long id() {
+    return id;
+  }
+
   /** Holds from the next {@link #flush} on. */
   public void guard(String entity) {
     ByteString key = Keys.header(entity);

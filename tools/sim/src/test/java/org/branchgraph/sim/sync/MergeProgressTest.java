@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.catalog.Table;
@@ -105,7 +106,6 @@ class MergeProgressTest {
   }
 
   @Test
-  @ExpectedToFail("a large merge holds its target for as long as it is written")
   void targetOfALargeMergeTakesCommitsMeanwhile() {
     Site.play(
         1,
@@ -121,6 +121,30 @@ class MergeProgressTest {
           while (!merge.isDone()) {
             SimTransaction tx = site.branch("main").weak();
             tx.create("own" + site.world.millis(), "Note", Map.of());
+            tx.commit();
+            site.world.sleep(1000);
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a large merge that was overtaken twice holds its target while it is made again")
+  void targetThatKeepsOvertakingALargeMergeTakesCommitsMeanwhile() {
+    Site.play(
+        1,
+        site -> {
+          site.populate("main", "r", 1000);
+          site.branch("main")
+              .fork("study")
+              .write(
+                  tx -> IntStream.range(0, 1000).forEach(i -> tx.set("r" + i, Map.of("flow", -1))));
+          site.world.network().setDelay(1, 100);
+          Merges merges = new Merges(site);
+          var request = merges.request("study", "main").setPieceRecords(2).setPrefer(Side.TARGET);
+          Promise<MergeResult> merge = site.world.lane().spawn(() -> merges.run(request));
+          while (!merge.isDone()) {
+            SimTransaction tx = site.branch("main").weak();
+            tx.set("r0", Map.of("flow", site.world.millis()));
             tx.commit();
             site.world.sleep(1000);
           }

@@ -79,8 +79,9 @@ final class ShardPruning {
     this.holds = holds;
     shard = replica.shard();
     term = replica.status(0).getTerm();
-    // Behind the undecided prepares, whose versions are still to come.
-    horizon = Math.min(holds.catalog().horizon(), replica.status(0).getSafe());
+    // Behind the undecided prepares and the stages, whose versions are still to come.
+    horizon =
+        Longs.min(holds.catalog().horizon(), replica.status(0).getSafe(), replica.drainedUntil());
   }
 
   boolean scannedAll() {

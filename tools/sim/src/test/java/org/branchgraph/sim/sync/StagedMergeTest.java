@@ -1,0 +1,135 @@
+package org.branchgraph.sim.sync;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Get;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Scan;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A large merge is committed while its records still lie in a stage. Each grid takes a log entry to
+ * drain, so on slow disks that takes long.
+ */
+class StagedMergeTest {
+  private static final int GRIDS = 24;
+  private static final List<String> IDS = IntStream.range(0, GRIDS).mapToObj(i -> "r" + i).toList();
+
+  @Test
+  void readsAndEditsSeeWhatIsNotDrainedYet() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          assertThat(grids(main)).isEmpty();
+          merge(site);
+
+          assertThat(grids(main)).hasSize(GRIDS).allMatch(grid -> grid.getPropsCount() == 3);
+          main.write(tx -> IDS.forEach(id -> tx.add(id, Map.of("wet", 1))));
+          for (String id : IDS) {
+            SimTransaction tx = main.weak();
+            Get get = Get.newBuilder().addIds(id).setContent(true).build();
+            assertThat(tx.get(get).getFirst().getEntity().getContent()).isEqualTo(content(id));
+            assertThat(tx.number(id, "wet")).isEqualTo(8);
+            tx.rollback();
+          }
+          site.assertSound();
+        });
+  }
+
+  @Test
+  void whatIsDeletedBeforeItIsDrainedStaysDeletedThroughPruning() {
+    play(
+        site -> {
+          merge(site);
+          SimBranch main = site.branch("main");
+          main.write(tx -> IDS.forEach(id -> tx.unlink(id, "drains", "root")));
+          site.cluster.node(0).host().setDiskMillis(1500);
+          for (int round = 0; round < 4; round++) {
+            site.age();
+          }
+
+          assertThat(main.strong().linksTo("root")).isEmpty();
+          site.assertSound();
+        });
+  }
+
+  @Test
+  void spoolIsCopiedIfTheStageHasExpiredSinceTheDecision() {
+    play(
+        site -> {
+          Promise<MergeResult> merging = site.world.lane().spawn(() -> merge(site));
+          SimNode node = site.cluster.node(0);
+          while (!isDecided(node)) {
+            site.world.sleep(1);
+          }
+          site.cluster.nodes().forEach(SimNode::crash);
+          site.world.sleep(90_000);
+          site.cluster.nodes().forEach(SimNode::start);
+          site.cluster.awaitHealthy();
+          merging.settle();
+          while (isDecided(node)) {
+            site.world.sleep(100);
+          }
+
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+          site.assertSound();
+        });
+  }
+
+  private static boolean isDecided(SimNode node) {
+    var main = node.gateway().catalog().view().branch(Charter.MAIN_ID);
+    return requireNonNull(main).getReadableUntil() != 0;
+  }
+
+  private static List<Entity> grids(SimBranch branch) {
+    return branch.read(tx -> tx.scan(Scan.newBuilder().setType("Grid")));
+  }
+
+  private static MergeResult merge(Site site) {
+    Merges merges = new Merges(site);
+    return merges.run(merges.request("wet", "main").setPieceRecords(10));
+  }
+
+  private static ByteString content(String id) {
+    byte[] bytes = new byte[1 << 20];
+    Arrays.fill(bytes, (byte) id.hashCode());
+    return ByteString.copyFrom(bytes);
+  }
+
+  private static void play(Consumer<Site> script) {
+    Seeds.run(
+        2,
+        world -> {
+          SimSpec spec = SimSpec.of(1).withShards(1, 1).withRetention(1000);
+          Site site = new Site(world, spec.withRules(rules -> rules.setBalance(false)));
+          site.populate("main", "r", GRIDS);
+          site.branch("main").write(tx -> IDS.forEach(id -> tx.set(id, Map.of("depth", 2))));
+          SimBranch wet = site.branch("main").fork("wet");
+          for (String id : IDS) {
+            wet.write(
+                tx -> {
+                  tx.put(id, "Grid", Map.of("wet", 7), content(id));
+                  tx.link(id, "drains", "root");
+                });
+          }
+          site.cluster.node(0).host().setDiskMillis(400);
+          site.client.withTimeout(60_000);
+          script.accept(site);
+        });
+  }
+}
