@@ -360,7 +360,7 @@ The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as stric
 
 | Test | Change |
 | --- | --- |
-| `StreamResetsTest` | It demands the reason on every run again, and more than 2,048 resets. A write that fails no longer keeps it from reading what the node had sent. |
+| `StreamResetsTest` | It demands the reason on every run again, and more than 2,048 resets. It sends small lots, each after the last was acknowledged, so that no reset of the connection overtakes the reason. Its calls are well formed, since the node resets others itself, and those count too. 300 runs all ended after 2,064 resets. |
 | `RevivalTest.transactionsThatOverlap…` | Transactions now overlap and passes run throughout the ten minutes. Each pass must defer, and the first after them must collect. A new test demands the very next pass if the later transaction is on another branch. |
 | `RevivalTest.readAfterTheSweep…` | It makes its demands of a weak transaction again, and also of a strong one. |
 | `RevivalTest.linkOrReadThatRaces…` | A read that is answered must agree with its snapshot. |

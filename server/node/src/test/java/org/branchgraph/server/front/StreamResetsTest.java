@@ -1,6 +1,6 @@
 package org.branchgraph.server.front;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
@@ -12,9 +12,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.node.Frontend;
@@ -31,8 +31,12 @@ import org.junit.jupiter.api.Timeout;
 class StreamResetsTest {
   private static final String HOST = "127.0.0.1";
 
-  /** POST, http and the path "/", from HPACK's fixed table. */
-  private static final byte[] HEADERS = {(byte) 0x83, (byte) 0x86, (byte) 0x84};
+  /**
+   * A call in HPACK: POST, http, a path and the content type. The node would itself reset a
+   * malformed one, which counts too.
+   */
+  private static final byte[] HEADERS =
+      "\203\206\4\4/a/b\17\20\20application/grpc".getBytes(ISO_8859_1);
 
   private static final int RESETS_MAX = 2048;
 
@@ -60,38 +64,41 @@ class StreamResetsTest {
     }
   }
 
-  /** Each lot ends with settings, which the node answers once it has got that far. */
+  /**
+   * A close with bytes unread would reset the connection, and lose the reason. So each lot fits in
+   * one read, and the next waits for the node to have got that far.
+   */
   private String reasonForEnd(Socket socket) throws IOException {
-    DataInputStream in = new DataInputStream(socket.getInputStream());
-    unsent.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
-    add(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
-    for (int stream = 1; stream < 1_000_000; ) {
-      for (int i = 0; i < 500; i++, stream += 2) {
+    unsent.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
+    Optional<String> reason = sendLot(socket);
+    for (int stream = 1; reason.isEmpty() && stream < 1_000_000; reason = sendLot(socket)) {
+      for (int i = 0; i < 16; i++, stream += 2) {
         add(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, stream, HEADERS);
         add(Http2FrameTypes.RST_STREAM, 0, stream, new byte[Integer.BYTES]);
         resets++;
       }
-      add(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
-      send(socket);
-      for (byte type = 0; type != Http2FrameTypes.SETTINGS; ) {
-        int lengthAndType = in.readInt();
-        type = (byte) lengthAndType;
-        byte[] rest = in.readNBytes(1 + Integer.BYTES + (lengthAndType >>> Byte.SIZE));
-        if (type == Http2FrameTypes.GO_AWAY) {
-          return new String(rest, US_ASCII);
-        }
-      }
     }
-    return "none";
+    return reason.orElse("none");
   }
 
-  private void send(Socket socket) throws IOException {
-    try {
-      unsent.writeTo(socket.getOutputStream());
-    } catch (SocketException closed) {
-      // The node has closed with bytes unread. What it sent before that can still be read.
-    }
+  /** Ends the lot with settings, and reads until the node acknowledges them or goes away. */
+  private Optional<String> sendLot(Socket socket) throws IOException {
+    add(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
+    unsent.writeTo(socket.getOutputStream());
     unsent.reset();
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    while (true) {
+      int lengthAndType = in.readInt();
+      byte type = (byte) lengthAndType;
+      byte flags = in.readByte();
+      byte[] rest = in.readNBytes(Integer.BYTES + (lengthAndType >>> Byte.SIZE));
+      if (type == Http2FrameTypes.GO_AWAY) {
+        return Optional.of(new String(rest, ISO_8859_1));
+      }
+      if (type == Http2FrameTypes.SETTINGS && flags == Http2Flags.ACK) {
+        return Optional.empty();
+      }
+    }
   }
 
   private void add(byte type, int flags, int stream, byte[] payload) throws IOException {
