@@ -2,6 +2,7 @@ package org.branchgraph.core.shard;
 
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -11,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -59,7 +61,7 @@ public final class Replicas {
     this.clock = clock;
     this.listener = listener;
 
-    router.findReplicasWith(replicas::get);
+    router.findReplicasWith(replicas::get, () -> Replica.stored(store));
     Outcomes outcomes = new Outcomes(router);
     recovery = new Recovery(rpc.lane(), clock, outcomes);
     idChecks = new IdChecks(rpc.lane(), outcomes);
@@ -148,7 +150,10 @@ public final class Replicas {
     if (replica.isReplaying()) {
       status.clearSafe();
     }
-    List<String> members = router.members(shard);
+    List<String> members =
+        router.map().shard(shard) == null
+            ? Lists.transform(replica.founders(), Member::getNode)
+            : router.members(shard);
     status.setCutOff(2 * members.stream().filter(rpc::reaches).count() <= members.size());
     return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
   }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
@@ -116,6 +117,7 @@ public final class Router {
   private final Rpc rpc;
   private final Lane lane;
   private final Catalog catalog;
+  private final UnlistedShards unlisted;
   private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
 
   private final Map<String, Peer> peers = new HashMap<>();
@@ -130,6 +132,7 @@ public final class Router {
     this.rpc = rpc;
     this.catalog = catalog;
     lane = rpc.lane();
+    unlisted = new UnlistedShards(lane, catalog);
   }
 
   /** How many reads this lane has sent to other nodes. Any thread may ask. */
@@ -146,12 +149,18 @@ public final class Router {
     return replicas.apply(shard);
   }
 
-  void findReplicasWith(IntFunction<@Nullable Replica> finder) {
-    replicas = finder;
+  void findReplicasWith(IntFunction<@Nullable Replica> onLane, Supplier<List<Shard>> onNode) {
+    replicas = onLane;
+    unlisted.findAmong(onNode);
   }
 
   public CatalogView map() {
     return catalog.view();
+  }
+
+  /** As the map says, unless the catalog is out of reach and this node knows of a later split. */
+  public int shardToRead(CatalogView map, long position) {
+    return unlisted.holderOf(position, map.shardAt(position)).getId();
   }
 
   /** Runs the work with the shard map, and again with a newer one if it meets a split. */
@@ -164,6 +173,7 @@ public final class Router {
           throw failure;
         }
         deadline.backOff(tries, failure);
+        unlisted.search(deadline);
         catalog.refreshIfReachable(deadline.within(FIRST_TRY_MILLIS));
       }
     }
@@ -361,10 +371,11 @@ public final class Router {
     return nodes;
   }
 
-  /** The nodes that the catalog lists for the shard. */
+  /** The nodes that the catalog lists for the shard, or else those that founded it. */
   public List<String> members(int shard) {
     List<String> nodes = new ArrayList<>(4);
-    Shard known = catalog.view().shard(shard);
+    Shard listed = catalog.view().shard(shard);
+    Shard known = listed == null ? unlisted.withId(shard) : listed;
     if (known != null) {
       for (Member member : known.getMembersList()) {
         if (!nodes.contains(member.getNode())) {

@@ -53,7 +53,7 @@ final class Fallbacks {
    */
   Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
     Set<Integer> needed = new LinkedHashSet<>();
-    spans.forEach(span -> needed.add(catalog.view().shardAt(span.position(layer)).getId()));
+    spans.forEach(span -> needed.add(router.shardToRead(catalog.view(), span.position(layer))));
     List<Promise<Offer>> required = needed.stream().map(this::poll).toList();
     List<Promise<Offer>> sampled =
         catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()

@@ -64,7 +64,7 @@ public final class LayerReader {
       int limit,
       boolean content,
       Deadline deadline) {
-    int shard = router.map().shardAt(spans.getFirst().position(layer)).getId();
+    int shard = router.shardToRead(router.map(), spans.getFirst().position(layer));
     Replica replica = content ? null : router.replicaHere(shard);
     LayerPages found =
         replica == null ? null : replica.reads().get(layer, stamp, recent, spans, limit);
@@ -144,10 +144,10 @@ public final class LayerReader {
 
   private LayerPages askShards(
       CatalogView map, int layer, List<Span> spans, Call call, Deadline deadline) {
-    int first = map.shardAt(spans.getFirst().position(layer)).getId();
+    int first = router.shardToRead(map, spans.getFirst().position(layer));
     int together = 1;
     while (together < spans.size()
-        && map.shardAt(spans.get(together).position(layer)).getId() == first) {
+        && router.shardToRead(map, spans.get(together).position(layer)) == first) {
       together++;
     }
     if (together == spans.size()) {
@@ -155,7 +155,7 @@ public final class LayerReader {
     }
     Map<Integer, List<Integer>> indexesByShard = new LinkedHashMap<>();
     for (int i = 0; i < spans.size(); i++) {
-      int shard = map.shardAt(spans.get(i).position(layer)).getId();
+      int shard = router.shardToRead(map, spans.get(i).position(layer));
       indexesByShard.computeIfAbsent(shard, unused -> new ArrayList<>()).add(i);
     }
     Tally tally = new Tally(call, deadline, indexesByShard.size());

@@ -2,10 +2,13 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.sim.Seeds;
@@ -13,6 +16,7 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +35,35 @@ class PartitionReadsTest {
 
           assertThat(read.get(stage.left)).isNotNull();
           assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
+        });
+  }
+
+  @Test
+  void aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed() {
+    Stage.play(
+        stage -> {
+          SimNode node = stage.cluster.bystander();
+          SimBranch reader = stage.cluster.client(node).branch(stage.main);
+          SimBranch fork = stage.cluster.client(node).branch(stage.main.fork("fork"));
+          stage.world.sleep(1000);
+          stage.cluster.starveOfCatalog(node);
+          stage.world.sleep(3000);
+          List<SimNode> others = new ArrayList<>(stage.cluster.nodes());
+          others.remove(node);
+          SimClient admin = stage.cluster.client(others.toArray(SimNode[]::new));
+          long position = Keys.position(stage.main.id(), Keys.header(stage.left));
+          for (long at : List.of(position, position - 1)) {
+            var split = SplitRequest.newBuilder().setShard(stage.leftShard).setAt(at);
+            admin.call(ClusterGrpc.getSplitShardMethod(), split.build());
+            stage.world.sleep(3000);
+          }
+          stage.cluster.isolate(List.of(node));
+          stage.world.sleep(10_000);
+
+          assertThat(node.gateway().catalog().view().shardAt(position).getId())
+              .isEqualTo(stage.leftShard);
+          assertThat(fork.weak().get(stage.left)).isNotNull();
+          assertThat(reader.weak().get(stage.left)).isNotNull();
         });
   }
 

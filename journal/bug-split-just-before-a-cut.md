@@ -1,0 +1,13 @@
+# A node that was cut off just after a split served no reads of the new shard
+
+**Found by** a model, testing independently.
+
+**How it showed.** A node had applied a split, and was cut off before the catalog's row of the child reached it. Weak reads of the child's range ended in "shard 2 has been split" for as long as the cut lasted.
+
+**Cause.** A gateway learned of splits only from the catalog.
+
+**Fix.** One that meets a split while the catalog is out of reach looks among its own node's replicas (`UnlistedShards`). Only reads are routed by that, and only until the catalog is back.
+
+**Still open.** A node that holds no replica of the child cannot find it, and commits on the child wait for the catalog. Both need the catalog to be lost in the moment between a split and its row. They were read in the code, and not shown.
+
+**Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`.
