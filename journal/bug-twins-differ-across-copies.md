@@ -14,4 +14,8 @@
 **What failed.** For the first I had the merge ignore garbage that no snapshot has live, that only some bases remember, and of which a side has no trace. A user's deletion can look just so,
 and 9 of 900 histories then differed.
 
-By reading, the first can also happen to `main`'s garbage, if a fork's first merge of `main` comes after the pruning. No history has shown that.
+**Still open.** The first also happens to `main`'s garbage: `CopiedBasesTest.garbageOfMain…`, which is marked as expected to fail. No random history has shown it. The same fix would have a `main` that is synced keep the remains of all its garbage
+for as long as any older fork, tag or study exists. The mirror would instead have to hear what its source has pruned, also in the branches that merged it.
+
+**What the twins still excuse.** The twin has a conflict more where garbage that no other branch ever saw links to an entity that the other side has deleted, or differs between two bases. That garbage has been pruned, and keeping it would
+keep nearly all. About one merge in 10,000 is left out for that. Plain histories do not excuse the second kind, and one of them failed for it.

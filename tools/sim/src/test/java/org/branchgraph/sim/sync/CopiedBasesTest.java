@@ -5,6 +5,7 @@ import static org.branchgraph.sim.sync.History.play;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base that is a copy from another cluster serves as the original would. */
 class CopiedBasesTest {
@@ -19,11 +20,7 @@ class CopiedBasesTest {
           lab.fork("basin/main", "dry");
           lab.set("wet", "r0", 7);
           lab.set("dry", "r1", 7);
-          lab.site.branch("dry").write(tx -> tx.create("scrap", "Note", Map.of()));
-          while (lab.site.graph("dry").entities().containsKey("scrap")) {
-            lab.site.world.sleep(1000);
-            lab.site.client.collect(false);
-          }
+          collectScrap(lab.site, "dry");
           for (String study : List.of("dry", "wet")) {
             lab.sync(study, home, "lab");
             home.merge("lab/" + study, "main");
@@ -33,6 +30,32 @@ class CopiedBasesTest {
           lab.sync("wet", home, "lab");
 
           home.merge("lab/wet", "main");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("main prunes the remains of garbage that only its mirror has been told of")
+  void garbageOfMainThatOnlyItsMirrorRemembersMakesNoConflict() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.fork("basin/main", "other");
+          lab.set("other", "r1", 7);
+          collectScrap(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.merge("basin/main", "study");
+          lab.merge("other", "study");
+          home.age();
+          lab.sync("other", home, "lab");
+          home.merge("main", "wet");
+          home.merge("lab/other", "wet");
+          home.sync("wet", lab, "basin");
+
+          lab.merge("basin/wet", "study");
         });
   }
 
@@ -88,5 +111,14 @@ class CopiedBasesTest {
 
           heir.merge("lab/study", "main");
         });
+  }
+
+  /** Leaves remains that no other branch has seen. */
+  private static void collectScrap(Site site, String branch) {
+    site.branch(branch).write(tx -> tx.create("scrap", "Note", Map.of()));
+    while (site.graph(branch).entities().containsKey("scrap")) {
+      site.world.sleep(1000);
+      site.client.collect(false);
+    }
   }
 }
