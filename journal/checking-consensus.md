@@ -41,7 +41,8 @@ With one node cut off from a shard's leader, while a third reaches both, that no
 
 Of 1,813 fresh campaign seeds (1,183 from 100000 shortly before 7d23b3b, and 630 from 200000 on it), three failed. Seed 200525
 is mended above. In 100305 and 200524 a merge in a restored cluster reported fewer conflicts than the model. Other seeds
-with that symptom were traced to backups that left out commits without a change, which is mended; these two no longer replay.
+with that symptom were traced to backups that left out commits without a change, which is mended. Seed 200524 was later replayed on 7d23b3b, and had that cause too: a fork's only commit before its own fork released
+an entity that was not kept, so the restored cluster saw one base where there were two. With cc4696fb applied there, the seed passes. Seed 100305 and the two with wild clocks were not traced, since their commits are not on record.
 
 On 6b6ea9e, 9,998 of the 10,000 seeds from 300000 passed. Neither failure broke a rule of consensus or lost a commit:
 
