@@ -156,6 +156,19 @@ def test_a_prop_that_only_other_rows_have_is_an_empty_column(db: Database, branc
         assert tx.links_frame("flows_to", ["km"])["km"].isna().tolist() == [True]
 
 
+def test_a_prop_counts_if_the_transactions_own_snapshot_has_it(branch: Branch) -> None:
+    branch.run(lambda tx: tx.set("a", {"peak": 1.0}))
+    branch.tag("flood")
+    branch.run(lambda tx: tx.set("a", {"peak": None}))
+    with branch.transaction(at="flood") as tx:
+        assert tx.entities_frame("Lake", ["peak"])["peak"].isna().tolist() == [True]
+    with branch.transaction() as tx:
+        tx.set("a", {"spill": 2.0})
+        tx.link("b", "seeps", "a", {"loss": 2})
+        assert tx.entities_frame("Lake", ["spill"])["spill"].isna().tolist() == [True]
+        assert tx.links_frame("flows_to", ["loss"])["loss"].isna().tolist() == [True]
+
+
 def test_add_refuses_a_nan(branch: Branch) -> None:
     with pytest.raises(InvalidArgument, match="NaN"):
         branch.run(lambda tx: tx.add("a", {"flow": math.nan}))

@@ -253,10 +253,16 @@ class Branch:
         conversation = Conversation(self._route, begin, rerunnable)
         return Transaction(conversation, self._database._inherited, self)
 
-    def _has_prop(self, name: str, links: bool) -> bool:
-        """Searches in a transaction of its own: in the caller's, a scan would invite conflicts."""
+    def _has_prop(self, name: str, links: bool, caller: Transaction | None = None) -> bool:
+        """A scan in the caller's transaction invites conflicts, so it is the last resort.
+
+        It alone sees the caller's snapshot and edits, so no name is refused without it.
+        """
         known = self._database._known_props
-        if (name, links) not in known and self.run(lambda tx: tx._finds_prop(name, links), "weak"):
+        if (name, links) not in known and (
+            self.run(lambda tx: tx._finds_prop(name, links), "weak")
+            or (caller is not None and caller._finds_prop(name, links))
+        ):
             known.add((name, links))
         return (name, links) in known
 

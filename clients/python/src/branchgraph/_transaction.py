@@ -443,7 +443,7 @@ class Transaction:
             request.scan.cursor = page.cursor
 
     def _exists(self, missing_ok: bool, links: bool) -> Callable[[str], bool]:
-        return lambda name: missing_ok or self._branch._has_prop(name, links)
+        return lambda name: missing_ok or self._branch._has_prop(name, links, self)
 
     def _finds_prop(self, name: str, links: bool) -> bool:
         request = _frame_request(None, [name], self._edit_count, links)
