@@ -368,6 +368,10 @@ The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as stric
 
 Each of the ten bugs that a reviewing model had planted in the consensus was planted again on fd3fb7a1. `LogTrapsTest` caught five, `EntryLogTest` three, and `CatchUpTest` and `OldDiskTest` one each.
 
+## A canal beside a reach between junctions
+
+`CorrectionTest.aReachBetweenTwoJunctionsMovesOnlyItsOwnLink` demanded that a new reach takes over a link that was there before it, which [was the bug](bug-junction-reach-takes-other-links.md). It now demands that this link stays as it is, beside the same three others.
+
 ## The round trip's excuse for a deletion
 
 `RoundTripTest` no longer allows the original a conflict with a deletion that the heir lacks: [its cause](bug-study-meets-pruned-remains.md) is fixed. Where the original says `deleted or collected`, the heir may still lack the conflict. That can now be said of a target too.

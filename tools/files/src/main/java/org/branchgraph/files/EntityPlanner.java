@@ -3,8 +3,6 @@ package org.branchgraph.files;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.Graph.ROOT;
-import static org.branchgraph.files.RiverEnd.canonical;
-import static org.branchgraph.files.RiverEnd.ids;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -15,7 +13,6 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -50,6 +46,9 @@ final class EntityPlanner {
     /** The links of its rows in river tables, by the end that it is. */
     final ListMultimap<Role, Link> riverLinks = ArrayListMultimap.create(0, 1);
 
+    /** The keys that its rows give their links, if it is a reach between junctions. */
+    final List<String> linkKeys = new ArrayList<>();
+
     @Nullable Fact firstMention;
     long number = -1;
     boolean isSource;
@@ -72,6 +71,7 @@ final class EntityPlanner {
   private final Progress progress;
   private final boolean hasLinkFiles;
   private final Map<String, Subject> batch = new LinkedHashMap<>();
+  private final List<JunctionReach> junctionReaches = new ArrayList<>();
   private Map<String, Entity> stored = Map.of();
 
   EntityPlanner(Plan plan, Graph graph, Progress progress) {
@@ -100,6 +100,9 @@ final class EntityPlanner {
 
   private void learn(Subject subject, Fact fact) {
     if (fact.tag() == Tag.ON_BRANCH) {
+      return;
+    } else if (fact.tag() == Tag.LINK_KEY) {
+      subject.linkKeys.add(fact.link().getKey());
       return;
     } else if (subject.number < 0) {
       subject.number = plan.outline.number(subject.id);
@@ -155,6 +158,7 @@ final class EntityPlanner {
                     || each.sheets.stream().anyMatch(upstream)),
         link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
     batch.values().forEach(this::settleRivers);
+    settleJunctionReaches();
     progress.add(batch.size());
     batch.clear();
   }
@@ -169,7 +173,8 @@ final class EntityPlanner {
     }
     subject.sheets.stream()
         .filter(Sheet::joinsOthers)
-        .forEach(sheet -> releaseLink(sheet, old, row));
+        .map(sheet -> new JunctionReach(staging, rowIn(sheet, subject), old, row, subject.linkKeys))
+        .forEach(junctionReaches::add);
     Map<String, Object> props =
         Edits.updated(
             old.props(),
@@ -261,10 +266,8 @@ final class EntityPlanner {
     subject.riverEnds.forEach(
         (end, rivers) -> {
           for (RiverEnd river : rivers) {
-            Fact row =
-                Iterables.find(subject.rows, each -> staging.sheet(each).equals(river.sheet));
             river
-                .settle(row, subject.riverLinks.get(end))
+                .settle(rowIn(river.sheet, subject), subject.riverLinks.get(end))
                 .forEach(link -> passUnowned(link, subject, end));
           }
         });
@@ -295,54 +298,18 @@ final class EntityPlanner {
     return !staging.isImported(link) ? Tag.STAYS : options.existing.replaces() ? Tag.GOES : fate;
   }
 
-  /** A row that joins two other entities gives up its old link when it names other ends. */
-  private void releaseLink(Sheet sheet, Entity old, Entity row) {
-    String sourceProp = sheet.propNaming(Role.SOURCE);
-    String targetProp = sheet.propNaming(Role.TARGET);
-    Object source = old.props().get(sourceProp);
-    Set<String> targets = ids(old.props().get(targetProp));
-    if (source == null
-        || (ids(source).equals(ids(row.props().get(sourceProp)))
-            && targets.equals(ids(row.props().get(targetProp)))
-            && !sheet.namesLinkTypes())) {
-      return;
-    }
-    List<Link> links = new ArrayList<>();
+  private void settleJunctionReaches() {
+    ListMultimap<String, JunctionReach> bySource = ArrayListMultimap.create();
+    junctionReaches.forEach(reach -> reach.sources().forEach(id -> bySource.put(id, reach)));
     graph.linksFrom(
-        Stream.of(source.toString(), canonical(source)).distinct().filter(Names::isValid).toList(),
-        link -> {
-          if (targets.contains(canonical(link.target()))
-              && staging.mayBeOfRiver(link, sheet, old)) {
-            links.add(link);
-          }
-        });
-    // An earlier release numbered parallel reaches' links, and copied each one's id onto its own.
-    links.sort(
-        Comparator.comparing(
-            link ->
-                link.props().values().stream()
-                    .noneMatch(value -> canonical(value).equals(canonical(old.id())))));
-    boolean keyed = sheet.linkColumns.containsKey(Role.KEY);
-    Set<String> keys = ids(old.props().get(sheet.propNaming(Role.KEY)));
-    Stream.concat(
-            links.stream()
-                .filter(
-                    link -> link.key().equals(old.id()) || keys.contains(canonical(link.key()))),
-            links.stream()
-                .filter(
-                    link ->
-                        keyed
-                            ? keys.isEmpty() && links.size() == 1
-                            : LinkKeys.isCounted(link.key())))
-        .findFirst()
-        .ifPresent(
-            link -> {
-              if (link.key().equals(old.id())) {
-                staging.passOwn(link, sheet, link);
-              } else {
-                pass(link, Tag.GOES);
-              }
-            });
+        List.copyOf(bySource.keySet()),
+        link -> bySource.get(link.source()).forEach(reach -> reach.consider(link)));
+    junctionReaches.forEach(JunctionReach::settle);
+    junctionReaches.clear();
+  }
+
+  private Fact rowIn(Sheet sheet, Subject subject) {
+    return Iterables.find(subject.rows, each -> staging.sheet(each).equals(sheet));
   }
 
   private void pass(Link link, Tag fate) {

@@ -26,14 +26,25 @@ import org.branchgraph.client.Link;
  * @param file the number of the file that says it, if one does
  * @param number that of the link or entity in the {@link Outline}, or -1
  * @param body an encoded entity or link, or some edits
+ * @param reach the reach between junctions whose link it is, or else an empty text
  */
-record Fact(int place, String name, Tag tag, int file, long line, long number, MemorySegment body) {
+record Fact(
+    int place,
+    String name,
+    Tag tag,
+    int file,
+    long line,
+    long number,
+    MemorySegment body,
+    String reach) {
   enum Tag {
     // Of an entity.
     ROW,
     SOURCE,
     TARGET,
     ON_BRANCH,
+    /** The key of its link, where it is a reach between junctions and has no prop for that. */
+    LINK_KEY,
     // Of a link in the files.
     KEYLESS,
     KEYED,
@@ -64,6 +75,11 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
   private static final int ROW_BYTES_MAX = 64 << 20;
   private static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);
 
+  private Fact(
+      int place, String name, Tag tag, int file, long line, long number, MemorySegment body) {
+    this(place, name, tag, file, line, number, body, "");
+  }
+
   static Fact about(String id, Tag tag, int file, long line, long number) {
     return new Fact(place(id), id, tag, file, line, number, EMPTY);
   }
@@ -78,6 +94,10 @@ record Fact(int place, String name, Tag tag, int file, long line, long number, M
         line,
         number,
         body(Edits.encode(Edits.with(link, link.key(), Map.of()))));
+  }
+
+  Fact forReach(String id) {
+    return new Fact(place, name, tag, file, line, number, body, id);
   }
 
   /** The same, sorted by an id. */

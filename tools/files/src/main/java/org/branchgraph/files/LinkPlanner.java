@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static org.branchgraph.files.BadValue.quote;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.PeekingIterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ final class LinkPlanner {
   private final Plan plan;
   private final Staging staging;
   private final Existing existing;
+  private final Releases releases;
 
   // Between the present ends: the stored links that no row has claimed yet, and the keys in use.
   private final Map<String, Stored> unclaimed = new TreeMap<>(LinkKeys.ORDER);
@@ -57,10 +60,11 @@ final class LinkPlanner {
   private @Nullable Fact corrected;
   private @Nullable Link unlisted;
 
-  LinkPlanner(Plan plan) {
+  LinkPlanner(Plan plan, Graph graph) {
     this.plan = plan;
     this.staging = plan.staging;
     this.existing = staging.options.existing;
+    this.releases = new Releases(plan, graph);
   }
 
   void run(PeekingIterator<Fact> facts) {
@@ -72,7 +76,7 @@ final class LinkPlanner {
         link = take(facts.next(), rows);
       } while (facts.hasNext() && facts.peek().name().equals(ends));
       pair(rows);
-      unclaimed.values().forEach(this::planUnlisted);
+      unclaimed.values().forEach(old -> planUnlisted(old, !rows.isEmpty()));
       strays.stream().filter(this::stays).forEach(plan.strays::note);
       strays.clear();
       unclaimed.clear();
@@ -83,6 +87,7 @@ final class LinkPlanner {
         findRivals();
       }
     }
+    releases.flush();
   }
 
   private Link take(Fact fact, List<Listed> rows) {
@@ -124,6 +129,7 @@ final class LinkPlanner {
         plan.links.increment();
         Stored old = keyless ? null : unclaimed.remove(link.key());
         if (old != null) {
+          checkKey(row, old);
           planUpdate(row, old);
         } else {
           open.add(row);
@@ -137,21 +143,76 @@ final class LinkPlanner {
       }
     }
     if (!unclaimed.isEmpty()) {
-      open = adopt(open, old -> staging.hasMadeKey(old.link));
-      open = adopt(open, old -> !LinkKeys.attaches(old.link));
+      open = adoptOwn(open);
+      open = adopt(open, true, old -> staging.hasMadeKey(old.link));
+      open = adopt(open, true, old -> !LinkKeys.attaches(old.link));
+      open = adopt(open, false, this::mayGetAnyKey);
     }
     open.forEach(this::planNew);
   }
 
+  /** The id of the reach 0 is also the key of other tables' links. */
+  private void checkKey(Listed row, Stored old) {
+    if (row.fact.tag() == Tag.KEYED_BY_ID
+        && LinkKeys.isCounted(old.link.key())
+        && !old.fact.reach().equals(row.fact.reach())
+        && !existing.replaces()) {
+      plan.refusals.offer(
+          row.fact,
+          ("the link %s with the key %s is on the branch, and may be another table's;"
+                  + " pass --replace if it is this reach's, or give the table a column 'key'")
+              .formatted(ends(old.link), quote(old.link.key())));
+    }
+  }
+
   /**
-   * Gives rows some of the unclaimed links: first those that agree with them, so that the order of
-   * parallel rows does not matter, and then the rest in order. Returns the rows that got none.
+   * Gives reaches between junctions their links that have other keys. Returns the rows that got
+   * none.
    */
-  private List<Listed> adopt(List<Listed> rows, Predicate<Stored> wanted) {
+  private List<Listed> adoptOwn(List<Listed> rows) {
+    List<Listed> reaches = rows.stream().filter(row -> !row.fact.reach().isEmpty()).toList();
+    if (reaches.isEmpty()) {
+      return rows;
+    }
+    Multimap<String, Stored> byReach = ArrayListMultimap.create();
+    for (Stored old : unclaimed.values()) {
+      Object copy = staging.copiedId(old.link, staging.sheet(reaches.getFirst().fact));
+      if (!old.fact.reach().isEmpty()) {
+        byReach.put(old.fact.reach(), old);
+      } else if (copy != null && existing != Existing.ADD) {
+        byReach.put(copy instanceof String id ? id : IdProps.canonical(copy), old);
+      }
+    }
+    List<Listed> left = new ArrayList<>();
+    for (Listed row : rows) {
+      if (!claim(row, new ArrayDeque<>(byReach.get(row.fact.reach())))) {
+        left.add(row);
+      }
+    }
+    return left;
+  }
+
+  /** Another's link is renamed only if it would be removed otherwise. */
+  private boolean mayGetAnyKey(Stored old) {
+    return existing.replaces()
+        && old.fact.tag().compareTo(Tag.UNLISTED) >= 0
+        && old.fact.reach().isEmpty()
+        && staging.hasMadeKey(old.link);
+  }
+
+  /**
+   * Gives the rows without keys, or those with keys, some of the unclaimed links: first those that
+   * agree with them, so that the order of parallel rows does not matter, and then the rest in
+   * order. Returns the rows that got none.
+   */
+  private List<Listed> adopt(List<Listed> rows, boolean keyless, Predicate<Stored> wanted) {
     List<Stored> links = unclaimed.values().stream().filter(wanted).toList();
     Map<Set<String>, Map<Object, Deque<Stored>>> byColumns = new HashMap<>();
     List<Listed> disagreeing = new ArrayList<>();
-    List<Listed> fullestFirst = new ArrayList<>(rows);
+    List<Listed> fullestFirst = new ArrayList<>();
+    List<Listed> left = new ArrayList<>();
+    rows.forEach(
+        row -> ((row.fact.tag() == Tag.KEYLESS) == keyless ? fullestFirst : left).add(row));
     fullestFirst.sort(Comparator.comparingInt(row -> -row.link.props().size()));
     for (Listed row : fullestFirst) {
       Set<String> columns = row.link.props().keySet();
@@ -169,7 +230,6 @@ final class LinkPlanner {
     }
     disagreeing.sort(Comparator.comparing(Listed::fact, Fact.IN_FILE_ORDER));
     Deque<Stored> rest = new ArrayDeque<>(links);
-    List<Listed> left = new ArrayList<>();
     for (Listed row : disagreeing) {
       boolean adds = existing == Existing.ADD && staging.sheet(row.fact).file.kind() == Kind.LINKS;
       if (adds || !claim(row, rest)) {
@@ -179,14 +239,9 @@ final class LinkPlanner {
     return left;
   }
 
-  /** A row with a key of its own takes only a link whose key an import made, and renames it. */
   private boolean claim(Listed row, Deque<Stored> links) {
-    boolean keyless = row.fact.tag() == Tag.KEYLESS;
-    if (row.fact.tag() == Tag.KEYED && !existing.replaces()) {
-      return false;
-    }
-    for (Stored old; (old = links.peek()) != null && (keyless || staging.hasMadeKey(old.link)); ) {
-      if (unclaimed.remove(links.remove().link.key()) != null) {
+    for (Stored old; (old = links.poll()) != null; ) {
+      if (unclaimed.remove(old.link.key()) != null) {
         planUpdate(row, old);
         return true;
       }
@@ -205,7 +260,10 @@ final class LinkPlanner {
     Sheet sheet = staging.sheet(row.fact);
     Map<String, Object> before = old.link.props();
     // Under another key, it is an earlier release's link, with copies of the entity's props.
-    boolean copied = row.fact.tag() == Tag.KEYED_BY_ID && !row.link.key().equals(old.link.key());
+    boolean copied =
+        sheet.joinsOthers()
+            && !row.link.key().equals(old.link.key())
+            && staging.hasMadeKey(old.link);
     Predicate<String> cleared =
         name ->
             (existing.replaces() && sheet.links.covers(name))
@@ -233,9 +291,9 @@ final class LinkPlanner {
     }
     Edit link = Edits.link(Edits.with(row.link, key, props));
     if (retyped || !key.equals(old.link.key())) {
-      plan.addForRow(sheet, row.link, plan.linkChanges, Edits.unlink(old.link), link);
+      plan.addForRow(row.fact, row.link, plan.linkChanges, Edits.unlink(old.link), link);
     } else if (changes) {
-      plan.addForRow(sheet, row.link, plan.linkChanges, link);
+      plan.addForRow(row.fact, row.link, plan.linkChanges, link);
     }
   }
 
@@ -245,7 +303,7 @@ final class LinkPlanner {
     if (row.fact.tag() == Tag.KEYLESS) {
       link = Edits.with(link, freeKey(), link.props());
     }
-    plan.addForRow(staging.sheet(row.fact), link, plan.newLinks, Edits.link(link));
+    plan.addForRow(row.fact, link, plan.newLinks, Edits.link(link));
     plan.strays.note(row.fact);
     if (added.size() < KEYS_MAX) {
       added.merge(
@@ -255,13 +313,12 @@ final class LinkPlanner {
     }
   }
 
-  private void planUnlisted(Stored old) {
+  private void planUnlisted(Stored old, boolean stillJoined) {
     Link link = old.link;
     switch (old.fact.tag()) {
       case OWN -> {
-        plan.addForRow(staging.sheet(old.fact), link, plan.linkChanges, Edits.unlink(link));
+        releases.add(old.fact, link, stillJoined);
         plan.strays.note(old.fact);
-        plan.removed.increment();
         removedAny = true;
       }
       case GOES, UNLISTED -> {
@@ -326,7 +383,7 @@ final class LinkPlanner {
         .formatted(ends(old));
   }
 
-  private static String ends(Link link) {
+  static String ends(Link link) {
     return "from %s to %s".formatted(quote(link.source()), quote(link.target()));
   }
 }

@@ -97,7 +97,7 @@ final class Plan {
                   "%s %s (%s missing in all); pass --null if it means no link, or --missing skip, or --missing create"
                       .formatted(quote(at.name()), lack, Progress.number(missing.count()))));
     }
-    staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
+    staging.byEnds.forEachRange(facts -> new LinkPlanner(this, graph).run(facts));
     strays.settle();
     refusals.ifAny(this::refuse);
     if (overlaps && !resumed) {
@@ -121,10 +121,10 @@ final class Plan {
     return List.of(newEntities, newLinks, linkChanges, reachChanges, entityChanges);
   }
 
-  /** Plans edits to a link of a sheet's row. A first import has no reach to keep consistent. */
-  void addForRow(Sheet sheet, Link link, Sorter otherwise, Edit... edits) {
-    if (sheet.tiesLinksToRows() && existingEntities.sum() > 0) {
-      reachChanges.add(Fact.ofReach(sheet.reachOf(link), edits));
+  /** Plans edits to a link of a row. A first import has no reach to keep consistent. */
+  void addForRow(Fact row, Link link, Sorter otherwise, Edit... edits) {
+    if (staging.sheet(row).tiesLinksToRows() && existingEntities.sum() > 0) {
+      reachChanges.add(Fact.ofReach(staging.reachOf(row, link), edits));
     } else {
       otherwise.add(Fact.of(Fact.place(link), edits));
     }

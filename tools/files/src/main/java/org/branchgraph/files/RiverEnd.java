@@ -1,9 +1,10 @@
 package org.branchgraph.files;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.BadValue.quote;
+import static org.branchgraph.files.IdProps.canonical;
+import static org.branchgraph.files.IdProps.ids;
+import static org.branchgraph.files.IdProps.names;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +21,6 @@ import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reach of a river table, as one end of its rows' links. It finds the stored links that its
@@ -32,7 +32,7 @@ final class RiverEnd {
   final Sheet sheet;
   private final Entity reach;
   private final Role end;
-  private final Set<String> namedBefore;
+  private final List<Object> namedBefore;
 
   /** Those that the earlier rows gave their links, if the reach has them as a prop. */
   private final Set<String> keysBefore;
@@ -48,18 +48,20 @@ final class RiverEnd {
     this.end = end;
     keysBefore = ids(stored.props().get(sheet.propNaming(Role.KEY)));
     String prop = sheet.farEnd();
+    Object named = stored.props().get(prop);
     namedBefore =
-        stored.props().containsKey(prop)
-            ? ids(stored.props().get(prop))
-            : stored.props().keySet().stream()
-                .filter(name -> name.equalsIgnoreCase(prop) && !sheet.entities.covers(name))
-                .flatMap(name -> ids(stored.props().get(name)).stream())
-                .collect(Collectors.toSet());
+        named != null
+            ? List.of(named)
+            : stored.props().entrySet().stream()
+                .filter(
+                    at -> at.getKey().equalsIgnoreCase(prop) && !sheet.entities.covers(at.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
   }
 
   /** Whether it will say in {@link #settle} what becomes of the link. */
   boolean takes(Link link) {
-    if (!namedBefore.contains(canonical(farEnd(link)))
+    if (namedBefore.stream().noneMatch(prop -> names(prop, farEnd(link)))
         || !staging.mayBeOfRiver(link, sheet, reach)
         || !(keysBefore.isEmpty()
             ? staging.isImported(link) || hasFormerKey(link)
@@ -88,7 +90,7 @@ final class RiverEnd {
         (far, links) -> {
           List<Link> listed = rows.stream().filter(now -> farEnd(now).equals(far)).toList();
           boolean stands = links.stream().anyMatch(link -> types(listed).contains(link.type()));
-          links.removeIf(link -> passIfCopied(link, row.entity()));
+          links.removeIf(link -> passIfCopied(link, row));
           Predicate<Link> moves = link -> keyed.contains(List.of(link.type(), link.key()));
           List<Link> possible =
               stands || links.stream().anyMatch(moves)
@@ -100,18 +102,26 @@ final class RiverEnd {
             boolean certain =
                 stands
                     ? !keysBefore.isEmpty() && types(listed).contains(link.type())
-                    : possible.size() == 1 || moves.test(link);
+                    : (possible.size() == 1 && !hasTwin(far)) || moves.test(link);
             if (!possible.contains(link) || (existing == Existing.ADD && (stands || !certain))) {
               others.add(link);
             } else if (certain || existing.replaces()) {
               // Beside a row of another type, it is changed into that row's link.
-              staging.passOwn(link, sheet, stands || listed.isEmpty() ? link : listed.getFirst());
+              staging.passOwn(link, row, stands || listed.isEmpty() ? link : listed.getFirst());
             } else {
               staging.byEnds.add(Fact.of(link, Tag.AMBIGUOUS, row.file(), row.line(), -1));
             }
           }
         });
     return others;
+  }
+
+  /** Whether a number in the prop stands for another far end too, as 2.1 does for 2.10. */
+  private boolean hasTwin(String far) {
+    return Numerals.value(far) != null
+        && namedBefore.stream().anyMatch(prop -> Held.of(prop) == Held.DOUBLES)
+        && IdProps.spellings(Double.valueOf(canonical(far)))
+            .anyMatch(other -> !other.equals(far) && candidates.containsKey(other));
   }
 
   /** Whether the table could have made this link too, beside one that a row still has. */
@@ -173,8 +183,8 @@ final class RiverEnd {
                     && !ids(reach.props().get(name)).equals(ids(row.props().get(name))));
   }
 
-  private boolean passIfCopied(Link link, Entity row) {
-    if (!hasCopies(link, row)) {
+  private boolean passIfCopied(Link link, Fact row) {
+    if (!hasCopies(link, row.entity())) {
       return false;
     }
     Map<String, Object> props = new LinkedHashMap<>(link.props());
@@ -184,7 +194,7 @@ final class RiverEnd {
             sheet.entities.covers(name) && (all || value.equals(reach.props().get(name)))
                 ? null
                 : value);
-    staging.passOwn(Edits.with(link, link.key(), props), sheet, link);
+    staging.passOwn(Edits.with(link, link.key(), props), row, link);
     return true;
   }
 
@@ -194,21 +204,5 @@ final class RiverEnd {
 
   private static Set<String> types(List<Link> links) {
     return links.stream().map(Link::type).collect(Collectors.toSet());
-  }
-
-  /** The ids that a prop names. */
-  static Set<String> ids(@Nullable Object prop) {
-    return (prop instanceof List<?> list ? list.stream() : Stream.ofNullable(prop))
-        .map(RiverEnd::canonical)
-        .collect(Collectors.toSet());
-  }
-
-  /** One spelling for an id, and for a prop that names it as a number of either type. */
-  static String canonical(Object id) {
-    String text = id.toString();
-    BigDecimal number = Numerals.value(text);
-    return number == null
-        ? text
-        : requireNonNullElse(IdSpelling.whole(text), number.stripTrailingZeros().toString());
   }
 }

@@ -68,6 +68,9 @@ final class Sheet {
   /** Whether an entity may span several rows, as a vertex does in Neptune's format. */
   boolean spansRows;
 
+  /** The name of the column of ids. */
+  String idColumn = "";
+
   boolean hasQuotes;
   private boolean hasKeys;
   long firstLine;
@@ -143,6 +146,12 @@ final class Sheet {
         : isOwnEnd(Role.TARGET) ? link.target() : link.key();
   }
 
+  /** Whether the entities' prop is one of its columns, or was when the header had another case. */
+  boolean hasColumnLike(String prop) {
+    return entities.covers(prop)
+        || entities.columns.keySet().stream().anyMatch(prop::equalsIgnoreCase);
+  }
+
   boolean givesKeys() {
     return hasKeys || (!linkColumns.isEmpty() && joinsOthers());
   }
@@ -174,6 +183,7 @@ final class Sheet {
     }
     if (column.entity != Role.NONE && column.entity != Role.PROP) {
       spansRows |= column.entity == Role.ID && column.title.equalsIgnoreCase("~id");
+      idColumn = column.entity == Role.ID ? column.name : idColumn;
       sample(entities, column.entity, cell);
     }
     if ((column.holdsIds() || column.link == Role.KEY) && text != null) {

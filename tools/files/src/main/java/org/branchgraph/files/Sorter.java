@@ -67,7 +67,7 @@ final class Sorter {
     Range range = ranges.get(fact.place() >>> (Integer.SIZE - RANGE_BITS));
     synchronized (range) {
       range.pending.add(fact);
-      range.pendingBytes += HEAP_BYTES_PER_FACT + fact.name().length() + fact.body().byteSize();
+      range.pendingBytes += HEAP_BYTES_PER_FACT + letters(fact) + fact.body().byteSize();
       if (range.pendingBytes >= RUN_BYTES) {
         spill(range);
       }
@@ -94,12 +94,14 @@ final class Sorter {
       return;
     }
     range.pending.sort(ORDER);
-    long namesMax = range.pending.stream().mapToLong(fact -> 2L * fact.name().length()).sum();
+    long namesMax = range.pending.stream().mapToLong(fact -> 2L * letters(fact)).sum();
     ByteBuffer run = ByteBuffer.allocate(Math.toIntExact(range.pendingBytes + namesMax));
     for (Fact fact : range.pending) {
       byte[] name = fact.name().getBytes(UTF_8);
       run.putInt(fact.place()).put((byte) fact.tag().ordinal()).putInt(fact.file());
       run.putLong(fact.line()).putLong(fact.number()).putInt(name.length).put(name);
+      byte[] reach = fact.reach().getBytes(UTF_8);
+      run.putInt(reach.length).put(reach);
       run.putInt((int) fact.body().byteSize()).put(fact.body().asByteBuffer());
     }
     long offset = end.getAndAdd(run.flip().limit());
@@ -113,6 +115,10 @@ final class Sorter {
     range.runs.add(new Run(offset, run.limit()));
     range.pending.clear();
     range.pendingBytes = 0;
+  }
+
+  private static int letters(Fact fact) {
+    return fact.name().length() + fact.reach().length();
   }
 
   /** The bodies stay in the file, so a merge of many runs holds little. */
@@ -130,10 +136,19 @@ final class Sorter {
         long line = in.getLong();
         long number = in.getLong();
         var name = new byte[in.getInt()];
-        int length = in.get(name).getInt();
+        var reach = new byte[in.get(name).getInt()];
+        int length = in.get(reach).getInt();
         MemorySegment body = run.asSlice(in.position(), length);
         in.position(in.position() + length);
-        return new Fact(place, new String(name, UTF_8), tag, file, line, number, body);
+        return new Fact(
+            place,
+            new String(name, UTF_8),
+            tag,
+            file,
+            line,
+            number,
+            body,
+            new String(reach, UTF_8));
       }
     };
   }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,6 +22,7 @@ import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
+import org.jspecify.annotations.Nullable;
 
 /** All the rows of an import, read, checked and sorted on disk, with nothing written yet. */
 final class Staging {
@@ -120,9 +122,9 @@ final class Staging {
     byEnds.add(Fact.of(link, fate, sheets.size() - 1, 0, -1));
   }
 
-  /** An earlier row of the sheet made it. It goes, unless a row like the other link takes it. */
-  void passOwn(Link link, Sheet sheet, Link beside) {
-    byEnds.add(Fact.of(link, beside, Tag.OWN, sheets.indexOf(sheet), 0, -1));
+  /** An earlier form of the row made it. It goes, unless a row like the other link takes it. */
+  void passOwn(Link link, Fact row, Link beside) {
+    byEnds.add(Fact.of(link, beside, Tag.OWN, row.file(), row.line(), -1));
   }
 
   void passStray(Link link, Sheet sheet) {
@@ -135,6 +137,20 @@ final class Staging {
     return LinkKeys.isCounted(link.key())
         || LinkKeys.isHashed(
             link, prop -> sheets.stream().anyMatch(sheet -> sheet.mayHaveGivenLinks(prop)));
+  }
+
+  /** The id of a reach between junctions, as earlier releases copied it onto the reach's link. */
+  @Nullable Object copiedId(Link link, Sheet sheet) {
+    return link.props().entrySet().stream()
+        .filter(prop -> prop.getKey().equalsIgnoreCase(sheet.idColumn) && hasMadeKey(link))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The reach that a river's link belongs to. */
+  String reachOf(Fact fact, Link link) {
+    return fact.reach().isEmpty() ? sheet(fact).reachOf(link) : fact.reach();
   }
 
   /** Even a table with no links speaks of them. An empty part leaves that to the other parts. */
@@ -226,13 +242,16 @@ final class Staging {
   }
 
   private void addLinks(ParsedRow row, int file, long line, long firstNumber) {
+    Sheet sheet = sheets.get(file);
+    if (row.key != null && sheet.joinsOthers() && sheet.propNaming(Role.KEY).isEmpty()) {
+      byId.add(Fact.about(row.id, Tag.LINK_KEY, file, line, -1).naming(row.link("", "")));
+    }
     if (row.sources.isEmpty() || row.targets.isEmpty()) {
       // An outlet links to nothing, but is an entity.
       row.sources.forEach(id -> byId.add(Fact.about(id, Tag.SOURCE, file, line, -1)));
       row.targets.forEach(id -> byId.add(Fact.about(id, Tag.TARGET, file, line, -1)));
       return;
     }
-    Sheet sheet = sheets.get(file);
     boolean joins = row.key == null && sheet.joinsOthers();
     Tag tag = joins ? Tag.KEYED_BY_ID : row.key == null ? Tag.KEYLESS : Tag.KEYED;
     row.key = joins ? row.id : row.key;
@@ -241,7 +260,7 @@ final class Staging {
       for (String target : row.targets) {
         Link link = row.link(source, target);
         Fact fact = Fact.of(link, tag, file, line, number);
-        byEnds.add(fact);
+        byEnds.add(sheet.joinsOthers() ? fact.forReach(row.id) : fact);
         Fact from = Fact.about(source, Tag.SOURCE, file, line, number);
         Fact to = Fact.about(target, Tag.TARGET, file, line, number++);
         byId.add(sheet.isOwnEnd(Role.SOURCE) ? from.naming(link) : from);

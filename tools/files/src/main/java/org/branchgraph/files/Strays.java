@@ -38,7 +38,7 @@ final class Strays {
   void note(Fact fact) {
     Sheet sheet = staging.sheet(fact);
     if (sheet.tiesLinksToRows() && plan.existingEntities.sum() > 0) {
-      byReach.add(fact.under(sheet.reachOf(Link.of(fact.link()))));
+      byReach.add(fact.under(staging.reachOf(fact, Link.of(fact.link()))));
     }
   }
 

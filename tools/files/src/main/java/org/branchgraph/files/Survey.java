@@ -72,6 +72,8 @@ final class Survey {
     UNQUOTED_TEXT,
     IDENTIFIER,
     QUOTED_GAP,
+    /** An end such as 2.10, which as a number would name another entity. */
+    SPELLED_END,
     /** A NaN or an infinity as programs write it. INF, or anything in quotes, may be a code. */
     NON_FINITE
   }
@@ -96,6 +98,7 @@ final class Survey {
       sign(Sign.UNQUOTED_TEXT, !quoted);
       sign(Sign.IDENTIFIER, !signs.contains(Sign.IDENTIFIER) && IDENTIFIER.matcher(cell).matches());
     }
+    sign(Sign.SPELLED_END, column.isEnd() && shape != Shape.INTEGER && IdProps.losesSpelling(cell));
     sign(Sign.QUOTED_GAP, shape == Shape.GAP && quoted);
     sign(Sign.NON_FINITE, shape == Shape.NON_FINITE && !quoted && !cell.matches("INF|NAN"));
   }
@@ -158,8 +161,9 @@ final class Survey {
     if (rounds && !column.mixed) {
       throw unclear(Shape.LARGE_INTEGER, "would be rounded, as other cells are doubles");
     }
+    boolean respells = signs.contains(Sign.SPELLED_END) && column.isEnd() && !column.numeric;
     return new Reading(
-        rounds ? CellType.TEXT : reals ? CellType.REAL : CellType.INTEGER,
+        rounds || respells ? CellType.TEXT : reals ? CellType.REAL : CellType.INTEGER,
         mark,
         Gaps.ALL,
         held.isText() ? Held.UNKNOWN : held);

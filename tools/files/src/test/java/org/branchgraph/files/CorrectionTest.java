@@ -130,7 +130,7 @@ class CorrectionTest {
     graph.link(new Link("1", "link", "2", "0", Map.of("km", 1L)));
     river("id,up,down,km\nr,1,2,1\ns,1,2,1\nt,1,3,1\n", "up", "down", Existing.ASK);
     river("id,up,down\ns,2,3\n", "up", "down", Existing.REPLACE);
-    assertThat(graph.shownLinks()).containsExactly("1>2:r{}", "1>3:t{}", "2>3:s{}");
+    assertThat(graph.shownLinks()).containsExactly("1>2:0{km=1}", "1>2:r{}", "1>3:t{}", "2>3:s{}");
   }
 
   private long entities(String text, Existing existing) throws IOException {

@@ -372,6 +372,102 @@ class OtherLinksTest {
     assertThat(links()).containsExactly("a link b 7", "a link c 7");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ASK", "ADD", "REPLACE"})
+  void aReachBetweenJunctionsLeavesACanalBetweenThem(Existing existing) throws IOException {
+    graph.link(new Link("a", "link", "b", "0", Map.of("capacity", 5L)));
+    options.sourceColumn = "from";
+    options.existing = existing;
+    river("id,from,to\nr,a,b\n");
+    river("id,from,to,key\ns,a,b,k\n");
+    river("id,from,to\nr,a,c\n");
+
+    assertThat(graph.shownLinks()).containsExactly("a>b:0{capacity=5}", "a>b:k{}", "a>c:r{}");
+  }
+
+  @Test
+  void theReachZeroDoesNotTakeACanalThatHasItsKey() {
+    link("a", "link", "b", "0");
+    options.sourceColumn = "from";
+
+    assertThatThrownBy(() -> river("id,from,to\n0,a,b\n"))
+        .hasMessageContainingAll("line 2", "key '0'", "--replace");
+  }
+
+  @Test
+  void aReachThatMovesBesideAnEarlierReleasesReachLeavesItsLink() throws IOException {
+    earlierReach("r", "c", Map.of("id", "r"));
+    earlierReach("s", "b", Map.of("id", "s", "km", 2L));
+    river("id,from,to,km\nr,a,b,1\n");
+    river("id,from,to,km\nr,a,c,1\n");
+
+    assertThat(graph.shownLinks()).containsExactly("a>b:0{id=s, km=2}", "a>c:r{}");
+  }
+
+  @Test
+  void anEarlierReleasesLinkThatNamesNoReachIsLeftToAnOption() throws IOException {
+    earlierReach("r", "b", Map.of());
+    assertNeedsAnOption("id,from,to\nr,a,c\n");
+    options.existing = Existing.REPLACE;
+    river("id,from,to\nr,a,c\n");
+
+    assertThat(links()).containsExactly("a link c r");
+  }
+
+  @Test
+  void aReachBetweenJunctionsKeepsItsLinkWhenItsKeyChanges() throws IOException {
+    earlierReach("r", "b", Map.of("id", "r", "loss", 0.5));
+    for (String table : List.of(",key\nr,a,b,k", ",key\nr,a,b,l", "\nr,a,b")) {
+      river("id,from,to" + table);
+      assertThat(graph.links.values())
+          .singleElement()
+          .satisfies(link -> assertThat(link.props()).containsKey("loss"));
+    }
+  }
+
+  @Test
+  void aReachWhoseKeyIsNoPropMovesOnlyTheLinkWithThatKey() throws IOException {
+    options.sourceColumn = "from";
+    options.linkColumns = List.of("key");
+    river("id,from,to,key\nr,a,b,k\ns,a,b,l\n");
+    river("id,from,to,key\nr,a,c,k\n");
+
+    assertThat(links()).containsExactly("a link b l", "a link c k");
+  }
+
+  @Test
+  void aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption() throws IOException {
+    river("id,to\na,b\n");
+    options.targetColumn = "diversion";
+    river("id,diversion\na,b\n");
+    assertNeedsAnOption("id,diversion\na,c\n");
+    options.existing = Existing.ADD;
+    river("id,diversion\na,c\n");
+
+    assertThat(links()).containsExactly("a link b 0", "a link c 0");
+  }
+
+  @Test
+  void aLinkOfOneReachInTwoTablesOfJunctionsIsLeftToAnOption() throws IOException {
+    options.sourceColumn = "from";
+    river("id,from,to\nr,a,b\n");
+    options.targetColumn = "spill";
+    river("id,from,spill\nr,a,b\n");
+
+    assertNeedsAnOption("id,from,spill\nr,a,c\n");
+  }
+
+  @Test
+  void anEndThatANumberWouldRespellIsText() throws IOException {
+    options.sourceColumn = "from";
+    options.missing = ImportOptions.Missing.CREATE;
+    river("id,from,to\nr,2.10,2.11\n");
+    assertThat(graph.props("r")).isEqualTo(Map.of("from", "2.10", "to", 2.11));
+    river("id,from,to\nr,2.1,2.11\n");
+
+    assertThat(links()).containsExactly("2.1 link 2.11 r");
+  }
+
   @Test
   @ExpectedToFail("Without the reach's prop, this is an unchanged outlet with another table's link")
   void aReachThatBecomesAnOutletLosesItsLinkAlthoughItsPropIsGone() throws IOException {
@@ -399,6 +495,12 @@ class OtherLinksTest {
     options.sourceColumn = requireNonNullElse(options.sourceColumn, "id");
     options.targetColumn = requireNonNullElse(options.targetColumn, "to");
     return graph.load(options, Long.MAX_VALUE);
+  }
+
+  private void earlierReach(String id, String to, Map<String, Object> copies) {
+    options.sourceColumn = "from";
+    graph.put(id, "", Map.of("from", "a", "to", to));
+    graph.link(new Link("a", "link", to, "0", copies));
   }
 
   private void assertNeedsAnOption(String table) {

@@ -1,0 +1,131 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.IdProps.names;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.ImportOptions.Existing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored reach between two junctions. Its own link joins the ends that its props name, and has
+ * its key, or the copy of its id that earlier releases put there. Other reaches and tables may link
+ * the same ends.
+ */
+final class JunctionReach {
+  private final Staging staging;
+  private final Sheet sheet;
+  private final Fact row;
+  private final Entity reach;
+  private final Entity now;
+
+  /** The keys that its links may have, besides its id. */
+  private final List<@Nullable Object> keys;
+
+  private final Set<Link> between = new LinkedHashSet<>();
+
+  /** The keys of its rows are given if they are no prop of the reach. */
+  JunctionReach(Staging staging, Fact row, Entity stored, Entity now, List<String> rowKeys) {
+    this.staging = staging;
+    this.sheet = staging.sheet(row);
+    this.row = row;
+    this.reach = stored;
+    this.now = now;
+    String keyProp = sheet.propNaming(Role.KEY);
+    keys =
+        Stream.<@Nullable Object>of(
+                stored.props().get(keyProp.isEmpty() ? "key" : keyProp), rowKeys)
+            .toList();
+  }
+
+  /** The ids that the source of its link may have. */
+  Stream<String> sources() {
+    return IdProps.spellings(end(reach, Role.SOURCE));
+  }
+
+  /** Takes note of a link from one of the {@link #sources}. */
+  void consider(Link link) {
+    if (names(end(reach, Role.TARGET), link.target())
+        && (sheet.mayGiveLinksOf(link.type())
+            || (isLeft(link) && staging.mayBeOfRiver(link, sheet, reach)))) {
+      between.add(link);
+    }
+  }
+
+  /** Passes on its own links, and leaves those that may be its own to the user's option. */
+  void settle() {
+    List<Link> keyed = preferringListedTypes(this::hasItsKey);
+    List<Link> marked = keyed.isEmpty() ? preferringListedTypes(this::hasItsId) : keyed;
+    boolean oneType = marked.stream().map(Link::type).distinct().count() == 1;
+    Existing existing = staging.options.existing;
+    for (Link link : marked.isEmpty() ? preferringListedTypes(this::mayBeOwn) : marked) {
+      if (existing.replaces() || (oneType && !isNamedByAnotherProp(link))) {
+        staging.byEnds.add(fate(link, Tag.OWN).forReach(reach.id()));
+      } else if (existing != Existing.ADD) {
+        staging.byEnds.add(fate(link, Tag.AMBIGUOUS));
+      }
+    }
+  }
+
+  private List<Link> preferringListedTypes(Predicate<Link> wanted) {
+    List<Link> all = between.stream().filter(wanted).toList();
+    List<Link> listed = all.stream().filter(at -> staging.linkTypes.contains(at.type())).toList();
+    return listed.isEmpty() ? all : listed;
+  }
+
+  /** The key 0 of a link that has another reach's id is a count. */
+  private boolean hasItsKey(Link link) {
+    return (link.key().equals(reach.id()) || keys.stream().anyMatch(key -> names(key, link.key())))
+        && (staging.copiedId(link, sheet) == null || hasItsId(link));
+  }
+
+  private boolean hasItsId(Link link) {
+    return names(staging.copiedId(link, sheet), reach.id());
+  }
+
+  /** The column of ids may have had another name, or been left out. So may that of keys. */
+  private boolean mayBeOwn(Link link) {
+    if (!staging.hasMadeKey(link)) {
+      boolean keyUnknown =
+          sheet.linkColumns.containsKey(Role.KEY)
+              && !reach.props().containsKey(sheet.propNaming(Role.KEY));
+      return keyUnknown && isLeft(link);
+    }
+    return staging.copiedId(link, sheet) == null
+        && (isLeft(link) || link.props().values().stream().anyMatch(at -> names(at, reach.id())));
+  }
+
+  /** A second table may give the same reach a link, from other columns. */
+  private boolean isNamedByAnotherProp(Link link) {
+    return reach.props().entrySet().stream()
+        .filter(prop -> !sheet.hasColumnLike(prop.getKey()))
+        .anyMatch(
+            prop ->
+                (leaves(Role.SOURCE, link.source()) && names(prop.getValue(), link.source()))
+                    || (leaves(Role.TARGET, link.target())
+                        && names(prop.getValue(), link.target())));
+  }
+
+  private boolean isLeft(Link link) {
+    return leaves(Role.SOURCE, link.source()) || leaves(Role.TARGET, link.target());
+  }
+
+  private boolean leaves(Role end, String junction) {
+    return !names(end(now, end), junction);
+  }
+
+  private @Nullable Object end(Entity entity, Role end) {
+    return entity.props().get(sheet.propNaming(end));
+  }
+
+  private Fact fate(Link link, Tag tag) {
+    return Fact.of(link, tag, row.file(), row.line(), -1);
+  }
+}
