@@ -10,7 +10,7 @@
 `JunctionReach` finds the reach's link: it joins the ends that the stored props name, and has the reach's key, or else the copy of its id that both earlier releases wrote. The link then carries its reach through the sort, so no other row can adopt it, and it changes in its reach's commit.
 A row with a key takes any other link only if `--replace` would remove that anyway.
 
-The same guesses had other effects, which went with them. A reach whose key changed, or whose table gained or lost its column of keys, doubled its link. So did one of two parallel reaches whose key is no prop. The reach `0` took any link with the key `0`, and is now refused there.
+The same guesses had other effects, which went with them. A reach whose key changed, or whose table gained or lost its column of keys, doubled its link. So did one of two parallel reaches whose key is no prop, which is now refused: its present key may be its neighbour's at the old ends. The reach `0` took any link with the key `0`, and is now refused there.
 
 **Cost.** Importing stored reaches again reads their sources' links once more, in batches. Each sorted record has four more bytes. An old link without a copy of the id needs `--replace` when its reach moves.
 

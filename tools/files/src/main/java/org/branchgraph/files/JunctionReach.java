@@ -26,23 +26,18 @@ final class JunctionReach {
   private final Entity reach;
   private final Entity now;
 
-  /** The keys that its links may have, besides its id. */
-  private final List<@Nullable Object> keys;
+  /** The keys that its rows give, if those are no prop of the reach. */
+  private final List<String> rowKeys;
 
   private final Set<Link> between = new LinkedHashSet<>();
 
-  /** The keys of its rows are given if they are no prop of the reach. */
   JunctionReach(Staging staging, Fact row, Entity stored, Entity now, List<String> rowKeys) {
     this.staging = staging;
     this.sheet = staging.sheet(row);
     this.row = row;
     this.reach = stored;
     this.now = now;
-    String keyProp = sheet.propNaming(Role.KEY);
-    keys =
-        Stream.<@Nullable Object>of(
-                stored.props().get(keyProp.isEmpty() ? "key" : keyProp), rowKeys)
-            .toList();
+    this.rowKeys = rowKeys;
   }
 
   /** The ids that the source of its link may have. */
@@ -61,8 +56,7 @@ final class JunctionReach {
 
   /** Passes on its own links, and leaves those that may be its own to the user's option. */
   void settle() {
-    List<Link> keyed = preferringListedTypes(this::hasItsKey);
-    List<Link> marked = keyed.isEmpty() ? preferringListedTypes(this::hasItsId) : keyed;
+    List<Link> marked = marked();
     boolean oneType = marked.stream().map(Link::type).distinct().count() == 1;
     Existing existing = staging.options.existing;
     for (Link link : marked.isEmpty() ? preferringListedTypes(this::mayBeOwn) : marked) {
@@ -74,6 +68,31 @@ final class JunctionReach {
     }
   }
 
+  /** The best mark alone counts, since one reach's id may be another's key. */
+  private List<Link> marked() {
+    Predicate<Link> byId = link -> hasKey(link, reach.id());
+    String keyProp = sheet.propNaming(Role.KEY);
+    Predicate<Link> byProp =
+        link -> hasKey(link, reach.props().get(keyProp.isEmpty() ? "key" : keyProp));
+    List<Predicate<Link>> marks;
+    if (!rowKeys.isEmpty()) {
+      // Nothing records its earlier key, and the present one may be a neighbour's at the old ends.
+      boolean alone = between.size() == 1;
+      marks =
+          List.of(
+              link -> hasKey(link, rowKeys) && (alone || !isLeft(link)),
+              byProp,
+              byId.and(_ -> alone));
+    } else {
+      marks = keyProp.isEmpty() ? List.of(byId, byProp) : List.of(byProp, byId);
+    }
+    return marks.stream()
+        .map(this::preferringListedTypes)
+        .filter(links -> !links.isEmpty())
+        .findFirst()
+        .orElseGet(() -> preferringListedTypes(this::hasItsId));
+  }
+
   private List<Link> preferringListedTypes(Predicate<Link> wanted) {
     List<Link> all = between.stream().filter(wanted).toList();
     List<Link> listed = all.stream().filter(at -> staging.linkTypes.contains(at.type())).toList();
@@ -81,9 +100,8 @@ final class JunctionReach {
   }
 
   /** The key 0 of a link that has another reach's id is a count. */
-  private boolean hasItsKey(Link link) {
-    return (link.key().equals(reach.id()) || keys.stream().anyMatch(key -> names(key, link.key())))
-        && (staging.copiedId(link, sheet) == null || hasItsId(link));
+  private boolean hasKey(Link link, @Nullable Object key) {
+    return names(key, link.key()) && (staging.copiedId(link, sheet) == null || hasItsId(link));
   }
 
   private boolean hasItsId(Link link) {

@@ -88,6 +88,7 @@ final class Releases {
             .map(stored::get)
             .filter(Objects::nonNull)
             .filter(reach -> mentions(reach, link.source()) && mentions(reach, link.target()))
+            .filter(reach -> names(reach.props().getOrDefault("key", link.key()), link.key()))
             .map(reach -> "the reach " + quote(reach.id()));
     return Stream.of(
             otherPropsNaming(stored.get(link.source()), link.target()),

@@ -426,13 +426,26 @@ class OtherLinksTest {
   }
 
   @Test
-  void aReachWhoseKeyIsNoPropMovesOnlyTheLinkWithThatKey() throws IOException {
+  void aReachWhoseKeyIsNoPropLeavesItsNeighboursLink() throws IOException {
     options.sourceColumn = "from";
     options.linkColumns = List.of("key");
-    river("id,from,to,key\nr,a,b,k\ns,a,b,l\n");
-    river("id,from,to,key\nr,a,c,k\n");
+    river("id,from,to,key\nr,a,b,2\ns,a,b,1\nt,b,c,1\n");
+    river("id,from,to,key\nt,b,d,1\n");
+    assertNeedsAnOption("id,from,to,key\nr,a,c,1\n");
+    options.existing = Existing.REPLACE;
+    river("id,from,to,key\nr,a,c,1\ns,a,b,1\n");
 
-    assertThat(links()).containsExactly("a link b l", "a link c k");
+    assertThat(links()).containsExactly("a link b 1", "a link c 1", "b link d 1");
+  }
+
+  @Test
+  void aReachLeavesALinkWhoseKeyIsItsIdIfItHasAnotherKey() throws IOException {
+    options.sourceColumn = "from";
+    river("id,from,to,key\n1,a,b,2\n2,a,b,1\n");
+    assertThat(river("id,from,to,key\n1,a,b,2\n")).isZero();
+    river("id,from,to,key\n1,a,c,1\n");
+
+    assertThat(links()).containsExactly("a link b 1", "a link c 1");
   }
 
   @Test
