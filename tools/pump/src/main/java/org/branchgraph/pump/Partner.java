@@ -50,42 +50,47 @@ public final class Partner {
 
   /** Applies chunk files, and folders of them, and publishes what can be. */
   public Applied applyFiles(List<Path> paths, Workers workers, Consumer<Moved> progress) {
-    return applyWaves(ChunkFiles.inWaves(paths, List::of), Map.of(), workers, progress);
-  }
-
-  /**
-   * Publishes what can be after each wave.
-   *
-   * @param names for all chunks or for none, what to call their runs
-   */
-  Applied applyWaves(
-      List<List<StoredChunk>> waves,
-      Map<StoredChunk, String> names,
-      Workers workers,
-      Consumer<Moved> progress) {
     Meter meter = new Meter(progress);
-    Set<Run> runs = Collections.synchronizedSet(new LinkedHashSet<>());
-    for (List<StoredChunk> wave : waves) {
-      workers.forEach(
-          StoredChunk.batches(wave),
-          batch -> {
-            ApplyRequest.Builder request = ApplyRequest.newBuilder();
-            batch.forEach(chunk -> request.addChunks(chunk.read()).addLabels(chunk.label()));
-            batch.stream().map(names::get).filter(Objects::nonNull).forEach(request::addNames);
-            List<AppliedChunk> applied = send(request);
-            for (int i = 0; i < applied.size(); i++) {
-              runs.add(applied.get(i).getRun());
-              meter.count(applied.get(i).getRecords(), request.getChunks(i).size());
-            }
-          });
+    Set<Run> runs = new LinkedHashSet<>();
+    for (List<StoredChunk> wave : ChunkFiles.inWaves(paths, List::of)) {
+      runs.addAll(load(wave, Map.of(), workers, meter));
       settle(List.of());
     }
     return new Applied(meter.total(), List.copyOf(runs), settle(List.copyOf(runs)));
   }
 
+  /**
+   * Returns the chunks' runs.
+   *
+   * @param names for all chunks or for none, what to call their runs
+   */
+  List<Run> load(
+      List<StoredChunk> chunks, Map<StoredChunk, String> names, Workers workers, Meter meter) {
+    Set<Run> runs = Collections.synchronizedSet(new LinkedHashSet<>());
+    workers.forEach(
+        StoredChunk.batches(chunks),
+        batch -> {
+          ApplyRequest.Builder request = ApplyRequest.newBuilder();
+          batch.forEach(chunk -> request.addChunks(chunk.read()).addLabels(chunk.label()));
+          batch.stream().map(names::get).filter(Objects::nonNull).forEach(request::addNames);
+          List<AppliedChunk> applied = send(request);
+          for (int i = 0; i < applied.size(); i++) {
+            runs.add(applied.get(i).getRun());
+            meter.count(applied.get(i).getRecords(), request.getChunks(i).size());
+          }
+        });
+    return List.copyOf(runs);
+  }
+
   /** Has the cluster publish all that it can. Returns how the given runs fell short, if any did. */
   public List<RunStatus> settle(List<Run> runs) {
-    var request = SettleRequest.newBuilder().setOrigin(origin).addAllRuns(runs).build();
+    return settle(runs, List.of());
+  }
+
+  /** Also has it make the joins. */
+  List<RunStatus> settle(List<Run> runs, List<Run> joins) {
+    var request =
+        SettleRequest.newBuilder().setOrigin(origin).addAllRuns(runs).addAllJoins(joins).build();
     SettleResult result;
     do {
       result = cluster.call(SyncTargetGrpc.getSettleMethod(), request, SETTLE_PATIENCE);

@@ -4,13 +4,11 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +16,9 @@ import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.RunStatus;
+import org.branchgraph.pump.RunChains.Pick;
+import org.branchgraph.pump.RunChains.Use;
 
 /**
  * Restores backups. The outcome depends only on what is given: the runs to load are picked before
@@ -33,7 +34,7 @@ public final class Restore {
   private final Map<Run, List<StoredChunk>> chunks = new LinkedHashMap<>();
   private final Manifest manifest;
   private final List<Long> skipped;
-  private final List<RunChains.Pick> picks;
+  private final List<List<Pick>> waves;
 
   /** Both may be in any order. Refuses if a backup of the chain is missing. */
   public Restore(List<StoredChunk> stored, List<Manifest> manifests) {
@@ -48,7 +49,7 @@ public final class Restore {
     requireOneCluster(chunks.keySet());
     manifest = RestorePoint.of(manifests, chunks.keySet());
     skipped = RestorePoint.skipped(manifests);
-    picks = RunChains.pick(manifest, chunks.keySet());
+    waves = RunChains.pick(manifest, chunks.keySet());
   }
 
   /**
@@ -81,31 +82,57 @@ public final class Restore {
   }
 
   public Result into(Remote cluster, Workers workers, Consumer<Moved> progress) {
-    Map<Integer, List<StoredChunk>> waves = new TreeMap<>();
-    Map<StoredChunk, String> names = new HashMap<>();
-    long fingerprint = 0;
-    for (RunChains.Pick pick : picks) {
-      String name = mirrorName(pick);
-      for (StoredChunk chunk : chunks.getOrDefault(pick.run(), List.of())) {
-        waves.computeIfAbsent(pick.wave(), wave -> new ArrayList<>()).add(chunk);
-        names.put(chunk, name);
+    String origin = Origins.restoring(fingerprint());
+    Partner partner = new Partner(cluster, origin);
+    Partner parts = new Partner(cluster, Origins.partsOf(origin));
+    Meter meter = new Meter(progress);
+    for (List<Pick> wave : waves) {
+      load(only(Use.PART, wave), parts, workers, meter);
+      load(only(Use.LOAD, wave), partner, workers, meter);
+      List<Run> joins = only(Use.JOIN, wave).stream().map(Restore::named).toList();
+      if (!joins.isEmpty()) {
+        requirePublished(partner.settle(joins, joins));
       }
-      byte[] loaded = pick.run().toBuilder().setName(name).build().toByteArray();
-      fingerprint += UUID.nameUUIDFromBytes(loaded).getLeastSignificantBits();
     }
-    Partner partner = new Partner(cluster, Origins.restoring(fingerprint));
-    Partner.Applied applied =
-        partner.applyWaves(List.copyOf(waves.values()), names, workers, progress);
-    if (!applied.unpublished().isEmpty()) {
-      throw notWhole("%s", applied.unpublished().get(0).getReason());
+    return new Result(meter.total(), partner.restore(List.of(manifest)));
+  }
+
+  private long fingerprint() {
+    return waves.stream()
+        .flatMap(List::stream)
+        .mapToLong(
+            pick -> UUID.nameUUIDFromBytes(named(pick).toByteArray()).getLeastSignificantBits())
+        .sum();
+  }
+
+  private static List<Pick> only(Use use, List<Pick> picks) {
+    return picks.stream().filter(pick -> pick.use() == use).toList();
+  }
+
+  private void load(List<Pick> picks, Partner into, Workers workers, Meter meter) {
+    Map<StoredChunk, String> names = new LinkedHashMap<>();
+    for (Pick pick : picks) {
+      chunks.getOrDefault(pick.run(), List.of()).forEach(each -> names.put(each, mirrorName(pick)));
     }
-    return new Result(applied.moved(), partner.restore(List.of(manifest)));
+    if (!names.isEmpty()) {
+      requirePublished(into.settle(into.load(List.copyOf(names.keySet()), names, workers, meter)));
+    }
+  }
+
+  private static void requirePublished(List<RunStatus> unpublished) {
+    if (!unpublished.isEmpty()) {
+      throw notWhole("%s", unpublished.get(0).getReason());
+    }
+  }
+
+  private static Run named(Pick pick) {
+    return pick.run().toBuilder().setName(mirrorName(pick)).build();
   }
 
   /**
    * Short, since a branch's name may leave no room for the origin's. The manifest has all of it.
    */
-  private static String mirrorName(RunChains.Pick pick) {
+  private static String mirrorName(Pick pick) {
     String name = pick.name();
     int characters = Math.min(NAME_CHARACTERS_MAX, name.codePointCount(0, name.length()));
     String start = name.substring(0, name.offsetByCodePoints(0, characters));

@@ -232,9 +232,16 @@ final class Cutter {
     ByteString end = changes.resume().isEmpty() ? span.getTo() : changes.resume();
     List<Trail> trails = new ArrayList<>(changes.list().size());
     for (Change change : changes.list()) {
-      trails.add(new Trail(change.key(), change.before(), List.of(version(change))));
+      if (!isPruning(change)) {
+        trails.add(new Trail(change.key(), change.before(), List.of(version(change))));
+      }
     }
     return new Trails(trails, end);
+  }
+
+  /** Another copy of the branch may lack old remains. A tombstone would say that a user did it. */
+  private boolean isPruning(Change change) {
+    return since != 0 && change.before() == null && change.stamp() == 0;
   }
 
   private Trails extend(

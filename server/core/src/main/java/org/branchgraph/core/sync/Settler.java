@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,7 +10,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.SettleRequest;
 import org.branchgraph.api.SettleResult;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.api.Caller;
@@ -24,7 +28,6 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.view.View;
 
 /**
  * Moves an origin's deliveries on, one round a call: places those that were waiting, erases what
@@ -62,12 +65,18 @@ final class Settler {
             .toList();
   }
 
-  SettleResult settle(List<Run> asked) {
+  SettleResult settle(SettleRequest request) {
     SettleResult.Builder result = SettleResult.newBuilder();
-    if (publish() || erase() || drop() || place() || unspool() || catchUp()) {
+    if (publish()
+        || erase()
+        || drop()
+        || place()
+        || unspool()
+        || catchUp()
+        || join(request.getJoinsList())) {
       return result.setMore(true).build();
     }
-    for (Run run : asked) {
+    for (Run run : request.getRunsList()) {
       Runs.check(run);
       Arrival arrival = Arrival.of(catalog, origin, run);
       if (!arrival.isOutdated()) {
@@ -229,14 +238,41 @@ final class Settler {
     }
   }
 
-  private void copy(Copies.Held owing, Arrival arrival) {
+  private boolean join(List<Run> joins) {
+    if (!joins.isEmpty() && !Origins.isRestoring(origin)) {
+      throw INVALID_ARGUMENT.because("only a restore joins runs");
+    }
+    joins.forEach(Runs::check);
+    List<Joins.Step> steps =
+        joins.stream()
+            .flatMap(join -> Joins.next(catalog, origin, join).stream())
+            .limit(CHUNKS_PER_ROUND)
+            .toList();
+    book(steps, (bookings, step) -> bookings.admit(bookings.arrival(origin, step.run()), true));
+    Parallel.forEach(
+        gateway.lane(),
+        steps,
+        CHUNKS_AT_ONCE,
+        step -> {
+          Arrival arrival = Arrival.of(gateway.catalog().view(), origin, step.run());
+          if (arrival.isWritable()) {
+            copy(step.part(), arrival);
+          }
+        });
+    return !steps.isEmpty();
+  }
+
+  /** Writes some chunks of a run whose stops another copy has. */
+  private void copy(Copies.Held from, Arrival arrival) {
     RunWriter writer = writer(arrival);
-    View state = Snapshots.view(catalog, owing.branch(), owing.last());
-    View base = writer.base();
-    long since = arrival.run().getBaseStamp();
     Cutter cutter =
         new Cutter(
-            gateway, new Lookups(gateway), base, since, List.of(owing.last()), stop -> state);
+            gateway,
+            new Lookups(gateway),
+            writer.base(),
+            Runs.since(arrival.run()),
+            arrival.run().getStopsList(),
+            stop -> Snapshots.view(catalog, from.branch(), stop));
     List<Span> missing = new ArrayList<>(arrival.missing());
     List<Optional<Inbox.Stored>> stored = new ArrayList<>();
     while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {

@@ -62,8 +62,7 @@ public final class SyncApi {
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
-              deadline,
-              () -> new Settler(gateway, caller, origin, deadline).settle(request.getRunsList()));
+              deadline, () -> new Settler(gateway, caller, origin, deadline).settle(request));
         });
     api.serve(
         SyncTargetGrpc.getRestoreMethod(),

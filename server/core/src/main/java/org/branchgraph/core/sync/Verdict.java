@@ -2,6 +2,7 @@ package org.branchgraph.core.sync;
 
 import java.util.Comparator;
 import java.util.List;
+import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
@@ -108,7 +109,9 @@ sealed interface Verdict {
   private static Verdict onBase(
       CatalogView catalog, String origin, Run run, Copies.@Nullable Held mirror) {
     List<Copies.Held> bases =
-        Copies.bases(catalog, origin, run.getBase()).stream()
+        Copies.bases(
+                catalog, Runs.continues(run) ? origin : Origins.ofParents(origin), run.getBase())
+            .stream()
             .filter(each -> each.has(run.getBaseStamp()))
             .sorted(Comparator.comparing(Copies.Held::isHidden))
             .toList();

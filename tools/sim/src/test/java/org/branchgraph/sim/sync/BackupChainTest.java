@@ -40,21 +40,37 @@ class BackupChainTest {
   /** A branch as its readers see it. */
   private record State(Graph graph, Map<String, Graph> tags) {}
 
-  /** A backup, and the branches that it stands for together with those that it goes on from. */
-  private record Backup(Manifest manifest, List<ByteString> chunks, Map<String, State> states) {}
+  /**
+   * A backup, and the branches that it stands for together with those that it is restored with.
+   *
+   * @param after the stamp of the last of those, or 0
+   */
+  private record Backup(
+      Manifest manifest, long after, List<ByteString> chunks, Map<String, State> states) {}
 
   @Test
   void anyBackupOfARandomHistoryRestoresToItsOwnState() {
+    playRandomHistories(false);
+  }
+
+  @Test
+  void backupsThatDoNotGoOnFromEachOtherRestoreTogether() {
+    playRandomHistories(true);
+  }
+
+  private static void playRandomHistories(boolean breaksChains) {
     Seeds.run(
         40,
         world -> {
           Home home = new Home(world);
+          home.breaksChains = breaksChains;
           assertThatCode(
                   () -> {
                     for (int step = 0; step < 60; step++) {
                       home.takeRandomStep();
                     }
-                    home.backUp(home.backups.isEmpty() ? 0 : home.lastStamp(), "*");
+                    home.backUp(
+                        home.backups.isEmpty() ? 0 : home.lastStamp(), breaksChains ? "main" : "*");
                     home.restoreAfterFailures(home.backups.getLast(), "last");
                     home.restoreAfterFailures(world.pick(home.backups), "any");
                   })
@@ -129,6 +145,9 @@ class BackupChainTest {
     final List<Backup> backups = new ArrayList<>();
     final List<Long> stamps = new ArrayList<>();
 
+    /** Whether some backups are made whole, and yet restored with the earlier ones. */
+    boolean breaksChains;
+
     Home(World world) {
       this.world = world;
       site = new Site(world, SimSpec.of(world.chance(0.7) ? 1 : 3).withRetention(20_000));
@@ -197,7 +216,10 @@ class BackupChainTest {
       if (since != 0 && world.chance(0.2)) {
         since = world.pick(backups).manifest().getStamp();
       }
-      String pattern = world.pick(List.of("*", "*", "*", "[mw]*", branch));
+      String pattern =
+          world.pick(
+              List.of(
+                  "*", breaksChains ? branch : "*", breaksChains ? branch : "*", "[mw]*", branch));
       if (world.chance(0.1)) {
         steps.add("unfinished backup");
         Throwable unused =
@@ -210,14 +232,15 @@ class BackupChainTest {
       return backups.getLast().manifest().getStamp();
     }
 
-    Moved backUp(long since, String pattern) {
+    Moved backUp(long after, String pattern) {
+      long since = breaksChains && world.chance(0.6) ? 0 : after;
       List<ByteString> chunks = new ArrayList<>();
       Pump.Backup made =
           pump().backup(List.of(pattern), since, m -> {}, (wave, c) -> chunks.add(c.bytes()));
       Manifest manifest = made.manifest();
       steps.add("backup %.5s since %d at %d".formatted(pattern, since, manifest.getStamp()));
       assertThat(manifest.getSince()).isEqualTo(since);
-      Map<String, State> states = new TreeMap<>(since == 0 ? Map.of() : backupAt(since).states());
+      Map<String, State> states = new TreeMap<>(after == 0 ? Map.of() : backupAt(after).states());
       String names = pattern.replace("*", ".*");
       states.keySet().removeIf(name -> name.matches(names));
       for (String name : site.branchNames()) {
@@ -225,7 +248,7 @@ class BackupChainTest {
           states.put(name, state(site, name, manifest.getStamp()));
         }
       }
-      backups.add(new Backup(manifest, chunks, states));
+      backups.add(new Backup(manifest, after, chunks, states));
       return made.written().moved();
     }
 
@@ -281,8 +304,8 @@ class BackupChainTest {
 
     private List<Backup> chain(Backup last) {
       List<Backup> chain = new ArrayList<>(List.of(last));
-      while (chain.getLast().manifest().getSince() != 0) {
-        chain.add(backupAt(chain.getLast().manifest().getSince()));
+      while (chain.getLast().after() != 0) {
+        chain.add(backupAt(chain.getLast().after()));
       }
       return chain;
     }

@@ -9,12 +9,12 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.core.cluster.Charter;
@@ -22,6 +22,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
@@ -30,7 +31,6 @@ import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The snapshots that a restore or a mirror must keep, and those that it must not make up. */
 class RestoredPastTest {
@@ -115,19 +115,92 @@ class RestoredPastTest {
   }
 
   @Test
-  void tagBelowAForkPointStopsNoRestore() {
-    restoreWithALaterBackupOfMain(
-        (heir, result) -> assertThat(heir.graph("main").live()).contains("c0"));
-  }
-
-  @Test
-  @ExpectedToFail("the fork is put on the later copy of main, which lacks the tag's stamp")
   void tagBelowAForkPointOutlastsALaterBackupOfMain() {
-    restoreWithALaterBackupOfMain((heir, result) -> assertThat(result.getLostTagsList()).isEmpty());
+    Site.play(
+        1,
+        site -> {
+          long early = site.populate("main", "a", 1);
+          long calibrated = site.populate("main", "b", 1);
+          site.tag("main", "calibrated", calibrated);
+          site.branch("main").forkAt("wet", calibrated);
+          site.populate("wet", "w", 1);
+          site.tag("wet", "before", early);
+          Site heir = new Site(site.world, site.cluster.spec().named("heir"));
+
+          RestoreResult result = restoreTwoBackups(site, () -> site.populate("main", "c", 1), heir);
+
+          assertThat(result.getLostTagsList()).isEmpty();
+          assertThat(heir.graph("main").live()).contains("c0");
+          assertThat(heir.digest("wet", early)).isEqualTo(site.digest("wet", early));
+          assertThat(heir.branch("wet").info().getParent()).isEqualTo("main");
+        });
   }
 
   @Test
-  @ExpectedToFail("main is loaded twice, and the copy that has its name knows of no deletion")
+  void tagsThatALaterBackupOfMainSetBetweenForkPointsAreRestoredWithThem() {
+    Site.play(
+        4,
+        site -> {
+          List<Long> stamps = new ArrayList<>();
+          for (int i = 0; i < 3; i++) {
+            stamps.add(site.scramble("main", 6, true));
+            site.scramble("main", 6, true);
+            site.branch("main").fork("wet" + i);
+          }
+          Site heir = new Site(site.world, site.cluster.spec().named("heir"));
+          Runnable tagging =
+              () -> {
+                stamps.add(site.scramble("main", 6, true));
+                stamps.forEach(stamp -> site.tag("main", "t" + stamp, stamp));
+                site.scramble("main", 6, true);
+              };
+
+          assertThat(restoreTwoBackups(site, tagging, heir).getLostTagsList()).isEmpty();
+
+          stamps.forEach(
+              stamp ->
+                  assertThat(heir.digest("main", stamp)).isEqualTo(site.digest("main", stamp)));
+          for (String fork : List.of("wet0", "wet1", "wet2")) {
+            assertThat(heir.branch(fork).info().getParent()).isEqualTo("main");
+            assertThat(new Merges(heir).merge("main", fork).getConflictsList()).isEmpty();
+            assertThat(heir.graph(fork)).isEqualTo(site.graph("main"));
+          }
+          heir.assertSound();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatMainCollectedBeforeALaterBackupIsNotTakenForDeleted(boolean remainsArePruned) {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(5000));
+          site.populate("main", "r", 2);
+          site.branch("main").fork("wet");
+          Site heir = new Site(world, site.cluster.spec().named("heir"));
+          Runnable collecting =
+              () -> {
+                if (remainsArePruned) {
+                  site.client.deleteBranch("wet");
+                  site.forgetPartners();
+                }
+                site.branch("main").write(tx -> tx.unlink("root", "contains", "r1"));
+                site.age();
+                world.sleep(310_000);
+                site.age();
+              };
+          restoreTwoBackups(site, collecting, heir);
+          heir.branch("wet").write(tx -> tx.link("r0", "feeds", "r1"));
+
+          assertThat(new Merges(heir).merge("main", "wet").getConflictsList())
+              .extracting(MergeConflict::getSource)
+              .isEqualTo(remainsArePruned ? List.of("deleted or collected") : List.of());
+          assertThat(heir.graph("wet").live()).contains("r1");
+        });
+  }
+
+  @Test
   void deletionBeforeALaterBackupOfMainMergesWithoutConflict() {
     Site.play(
         1,
@@ -140,21 +213,6 @@ class RestoredPastTest {
 
           assertThat(new Merges(site).merge("main", "wet").getConflictsList()).isEmpty();
           assertThat(new Merges(heir).merge("main", "wet").getConflictsList()).isEmpty();
-        });
-  }
-
-  private static void restoreWithALaterBackupOfMain(BiConsumer<Site, RestoreResult> check) {
-    Site.play(
-        1,
-        site -> {
-          long early = site.populate("main", "a", 1);
-          long calibrated = site.populate("main", "b", 1);
-          site.tag("main", "calibrated", calibrated);
-          site.branch("main").forkAt("wet", calibrated);
-          site.populate("wet", "w", 1);
-          site.tag("wet", "before", early);
-          Site heir = new Site(site.world, site.cluster.spec().named("heir"));
-          check.accept(heir, restoreTwoBackups(site, () -> site.populate("main", "c", 1), heir));
         });
   }
 
