@@ -3,6 +3,8 @@ package org.branchgraph.core.compare;
 import com.google.common.base.Splitter;
 import com.google.protobuf.Int64Value;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
@@ -28,6 +30,13 @@ public record BasePin(int source, long stamp, int target, long mergedAt) {
     int target = Integer.parseInt(Splitter.on('/').splitToList(key).get(2));
     Int64Value at = catalog.get(MERGED_AT, key);
     return new BasePin(row.getBranch(), row.getStamp(), target, at == null ? 0 : at.getValue());
+  }
+
+  public static List<BasePin> all(CatalogView catalog) {
+    return catalog.rows(Table.PINS, "").keySet().stream()
+        .map(key -> in(catalog, key))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** How the keys of all pins from one branch to another begin. */

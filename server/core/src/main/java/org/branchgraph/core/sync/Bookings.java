@@ -31,6 +31,7 @@ final class Bookings {
   private final long now;
   private final Supplier<Iterator<Integer>> freeLayers;
   private final Retained retained;
+  private final Supplier<KeptBases> bases;
 
   /** Copies and names that a step has changed, so that later ones must wait for the next update. */
   private final Set<Object> touched = new HashSet<>();
@@ -44,6 +45,7 @@ final class Bookings {
     this.update = update;
     now = gateway.clock().now();
     retained = new Retained(update.unguarded());
+    bases = Suppliers.memoize(() -> new KeptBases(update.unguarded()));
     freeLayers =
         Suppliers.memoize(
             () -> Layers.choose(update, gateway.lane().random(), 0, layers).iterator());
@@ -203,8 +205,14 @@ final class Bookings {
     boolean restoring = Origins.isRestoring(held.copy().getOrigin());
     Copy.Builder copy = held.copy().toBuilder().clearWriter().setTouchedAt(now);
     copy.setMirroredAt(Math.max(copy.getMirroredAt(), run.getMirroredAt()));
+    if (Runs.isNamed(run)) {
+      copy.clearBases().addAllBases(run.getBasesList());
+      bases.get().add(copy.getOrigin(), run.getBasesList());
+    }
     for (Published each : held.branch().getPublishedList()) {
-      if (restoring || isStillNeeded(held.branch(), each)) {
+      if (restoring
+          || isStillNeeded(held.branch(), each)
+          || bases.get().include(held.copy(), each.getStamp())) {
         branch.addPublished(each);
       } else {
         copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));

@@ -1,13 +1,11 @@
 package org.branchgraph.core.sync;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 
 /** A mirror cannot see what its source's other branches may have, so the source tells it. */
@@ -29,9 +27,7 @@ final class KeptRemains {
       oldest = Math.min(oldest, pin.getStamp());
     }
     boolean mergedWithOtherTrunk =
-        catalog.rows(Table.PINS, "").keySet().stream()
-            .map(key -> BasePin.in(catalog, key))
-            .filter(Objects::nonNull)
+        BasePin.all(catalog).stream()
             .map(
                 pin ->
                     Set.copyOf(List.of(trunk(catalog, pin.source()), trunk(catalog, pin.target()))))

@@ -19,7 +19,6 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
@@ -47,12 +46,7 @@ final class ManifestWriter {
             .orElse(now);
     goals.forEach(this::addGoal);
     ListMultimap<Integer, BasePin> byTarget = ArrayListMultimap.create();
-    for (String key : catalog.rows(Table.PINS, "").keySet()) {
-      BasePin pin = BasePin.in(catalog, key);
-      if (pin != null) {
-        byTarget.put(pin.target(), pin);
-      }
-    }
+    BasePin.all(catalog).forEach(pin -> byTarget.put(pin.target(), pin));
     mirrored.forEach(pin -> byTarget.put(pin.target(), pin));
     while (!withoutBases.isEmpty()) {
       int id = withoutBases.remove();

@@ -3,10 +3,13 @@ package org.branchgraph.core.sync;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -19,6 +22,7 @@ import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
@@ -36,10 +40,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which runs take a partner from what it holds to the goals. A fork's run starts from the
  * stamp that it was forked at, so that only its own layer travels, and its parent's run stops there
- * on the way. Forks are therefore planned before their parents.
+ * on the way. Forks are therefore planned before their parents. Merge bases travel likewise.
  */
 final class Planner {
-  /** One branch that is asked for, or that such a branch descends from. */
+  /** One branch that is asked for, or that such a branch descends from or has merged. */
   private static final class Subject {
     final Branch branch;
     final @Nullable Layer origin;
@@ -49,6 +53,12 @@ final class Planner {
 
     final Set<Long> doubtful = new HashSet<>();
     final NavigableSet<Long> stops = new TreeSet<>();
+
+    /** Its snapshots that merges on the partner may need. */
+    final NavigableSet<Long> bases = new TreeSet<>();
+
+    /** Those of any branch that the partner is to keep for this one's mirror. */
+    final Set<Snapshot> listed = new LinkedHashSet<>();
 
     /** 0 unless it is asked for. */
     long goal;
@@ -71,6 +81,7 @@ final class Planner {
   private final Pauses pauses;
   private final boolean takeOver;
   private final long cluster;
+  private final List<Snapshot> goals;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
@@ -87,14 +98,40 @@ final class Planner {
     this.takeOver = takeOver;
     log = new SentLog(catalog);
     cluster = Runs.cluster(catalog);
-    for (NamedSnapshot goal : goals) {
-      Subject subject = subject(goal.getSnapshot().getBranch());
-      subject.goal = goal.getSnapshot().getStamp();
-      Layer origin = subject.origin;
-      while (origin != null && !subjects.containsKey(origin.id())) {
-        origin = subject(origin.id()).origin;
-      }
+    this.goals = Lists.transform(goals, NamedSnapshot::getSnapshot);
+    this.goals.forEach(goal -> withAncestors(goal.getBranch()).goal = goal.getStamp());
+  }
+
+  private Subject withAncestors(int id) {
+    Subject subject = subject(id);
+    Layer origin = subject.origin;
+    while (origin != null && !subjects.containsKey(origin.id())) {
+      origin = subject(origin.id()).origin;
     }
+    return subject;
+  }
+
+  private void addBases(List<Snapshot> mirrored) {
+    SetMultimap<Integer, Snapshot> bases = SharedBases.of(catalog, goals, mirrored);
+    goals.forEach(goal -> bases.putAll(goal.getBranch(), KeptBases.of(catalog, goal.getBranch())));
+    bases.forEach(
+        (goal, base) -> {
+          if (retained.holds(Snapshots.branch(catalog, base.getBranch()), base.getStamp())) {
+            withAncestors(base.getBranch()).bases.add(base.getStamp());
+            subject(goal).listed.add(base);
+          }
+        });
+  }
+
+  private List<Snapshot> mirrored(Holdings holdings) {
+    return holdings.getBranchesList().stream()
+        .filter(held -> !held.getName().isEmpty() && held.getPublishedCount() > 0)
+        .filter(
+            held ->
+                catalog.branch(held.getBranch().getId()) instanceof Branch branch
+                    && Runs.identity(cluster, branch).equals(held.getBranch()))
+        .map(held -> Snapshots.of(held.getBranch().getId(), held.getPublishedList().getLast()))
+        .toList();
   }
 
   /** Finishes the partner's unfinished runs first, and stops at every fork and merge base. */
@@ -102,6 +139,7 @@ final class Planner {
     if (!takeOver) {
       requireNoneAhead(holdings);
     }
+    addBases(mirrored(holdings));
     for (HeldBranch held : holdings.getBranchesList()) {
       note(held.getBranch(), held.getName(), held.getPublishedList());
     }
@@ -118,12 +156,6 @@ final class Planner {
       long start = start(subject);
       if (subject.goal > start) {
         subject.stops.addAll(retained.forkPoints(subject.branch).subSet(start + 1, subject.goal));
-        catalog.rows(Table.PINS, subject.branch.getId() + Pins.MERGE).values().stream()
-            .map(Pin::getStamp)
-            .filter(
-                stamp ->
-                    stamp > Math.max(start, subject.branch.getForkedAt()) && stamp < subject.goal)
-            .forEach(subject.stops::add);
         subject.stops.removeAll(subject.doubtful);
       }
     }
@@ -162,6 +194,7 @@ final class Planner {
 
   /** Takes the partner to have what the export with that stamp is known to have sent. */
   List<SyncPlan.Wave> forFiles(long since) {
+    addBases(SyncPins.exported(catalog));
     for (Subject subject : subjects.values()) {
       doubtIfLost(subject.origin);
       Branch branch = subject.branch;
@@ -182,6 +215,13 @@ final class Planner {
         note(Runs.identity(cluster, branch), branch.getName(), List.of(since));
       }
     }
+    for (Sending.Base base : log.basesOf(since)) {
+      Subject goal = subjects.get(base.getGoal());
+      Subject source = subjects.get(base.getBranch());
+      if (goal != null && source != null && goal.held.contains(since)) {
+        note(Runs.identity(cluster, source.branch), "", List.of(base.getStamp()));
+      }
+    }
     return plan(false);
   }
 
@@ -197,11 +237,23 @@ final class Planner {
     forksFirst.sort(Comparator.comparingInt(subject -> -depths.of(subject.branch)));
     Map<Long, Long> givenUp = pauses.lastGivenUp();
     for (Subject subject : forksFirst) {
+      long start = start(subject);
       if (subject.goal > subject.mirrored) {
         subject.stops.add(subject.goal);
+        stopAtMerges(subject, start);
+      }
+      int wave = 2 * depths.of(subject.branch) + 1;
+      NavigableSet<Long> passed = passedBases(subject, start);
+      if (!passed.isEmpty()) {
+        long before =
+            subject.held.headSet(passed.first(), false).descendingSet().stream()
+                .filter(stamp -> retained.holds(subject.branch, stamp))
+                .findFirst()
+                .orElse(0L);
+        add(wave, Runs.whole(run(subject, before, passed).setDirect(direct)));
       }
       if (!subject.stops.isEmpty()) {
-        Run.Builder run = run(subject).setDirect(direct);
+        Run.Builder run = named(subject, run(subject, start, subject.stops)).setDirect(direct);
         boolean ownGoal = subject.goal != 0 && !subject.branch.getMirror();
         if (ownGoal) {
           run.putAllGivenUp(givenUp);
@@ -210,24 +262,62 @@ final class Planner {
           // Files tell the source nothing of the mirror, so the partner has to judge.
           run.putAllLostStamps(pauses.doubtedAfter(start(subject)));
         }
-        add(2 * depths.of(subject.branch) + 1, Runs.whole(run));
+        add(wave, Runs.whole(run));
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
   }
 
-  private Run.Builder run(Subject subject) {
-    Run.Builder run = Runs.describe(catalog, subject.branch).addAllStops(subject.stops);
+  /** The branches that merged it may follow later, and then the mirror cannot go back for them. */
+  private void stopAtMerges(Subject subject, long start) {
+    for (Pin pin : catalog.rows(Table.PINS, subject.branch.getId() + Pins.MERGE).values()) {
+      long stamp = pin.getStamp();
+      if (stamp > Math.max(start, subject.branch.getForkedAt())
+          && stamp < subject.goal
+          && !subject.doubtful.contains(stamp)) {
+        subject.stops.add(stamp);
+      }
+      if (subject.stops.contains(stamp) || subject.held.contains(stamp)) {
+        subject.listed.add(Snapshots.of(pin.getBranch(), stamp));
+      }
+    }
+  }
+
+  /**
+   * Has the branch's run stop at the bases that the partner lacks. Returns those that it cannot.
+   */
+  private static NavigableSet<Long> passedBases(Subject subject, long start) {
+    boolean moves = subject.goal == 0 || subject.goal > subject.mirrored;
+    NavigableSet<Long> passed = new TreeSet<>();
+    for (long stamp : subject.bases) {
+      if (!subject.held.contains(stamp) && !subject.doubtful.contains(stamp)) {
+        boolean onTheWay = moves && stamp > start && (subject.goal == 0 || stamp <= subject.goal);
+        (onTheWay ? subject.stops : passed).add(stamp);
+      }
+    }
+    return passed;
+  }
+
+  private Run.Builder named(Subject subject, Run.Builder run) {
     if (subject.goal != 0) {
       run.setName(subject.branch.getName());
       subject.branch.getPublishedList().stream()
           .filter(published -> published.getStamp() == subject.stops.last())
           .forEach(published -> run.setMirroredAt(published.getSettledAt()));
     }
+    for (Snapshot base : subject.listed) {
+      run.addBasesBuilder()
+          .setSource(Runs.identity(cluster, subject(base.getBranch()).branch))
+          .setStamp(base.getStamp());
+    }
+    return run;
+  }
+
+  private Run.Builder run(Subject subject, long start, NavigableSet<Long> stops) {
+    Run.Builder run = Runs.describe(catalog, subject.branch).addAllStops(stops);
     if (takeOver) {
       run.clearInheritedUntil();
     }
-    long start = start(subject);
     Layer origin = subject.origin;
     if (start != 0) {
       return run.setBase(run.getBranch()).setBaseStamp(start);
@@ -235,7 +325,7 @@ final class Planner {
       return run;
     }
     Subject parent = subject(origin.id());
-    long base = baseIn(parent, origin.stamp(), subject.stops.first());
+    long base = baseIn(parent, origin.stamp(), stops.first());
     if (base != origin.stamp()) {
       // The parent of the run's copy would not tell its ancestors.
       run.setDescent(new Descents(catalog).withAncestors(subject.branch));

@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -8,7 +9,10 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Run;
 import org.branchgraph.api.SyncPlan;
+import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -58,9 +62,18 @@ final class SentLog {
     Sending same = update.get(TABLE, key(stamp));
     Sending.Builder sending = same == null ? Sending.newBuilder() : same.toBuilder();
     Set<Long> stops = new TreeSet<>(Set.of(stamp));
-    plan.getWavesList().stream()
-        .flatMap(wave -> wave.getRunsList().stream())
-        .forEach(run -> stops.addAll(run.getRun().getStopsList()));
+    for (SyncPlan.Wave wave : plan.getWavesList()) {
+      for (Run run : Lists.transform(wave.getRunsList(), UnfinishedRun::getRun)) {
+        stops.addAll(run.getStopsList());
+        for (Manifest.Base base : run.getDirect() ? List.<Manifest.Base>of() : run.getBasesList()) {
+          sending
+              .addBasesBuilder()
+              .setGoal(run.getBranch().getId())
+              .setBranch(base.getSource().getId())
+              .setStamp(base.getStamp());
+        }
+      }
+    }
     plan.getGoalsList().forEach(goal -> sending.addBranches(goal.getSnapshot().getBranch()));
     List.copyOf(update.unguarded().rows(TABLE, "").keySet()).reversed().stream()
         .skip(PLANS_KEPT)
@@ -100,6 +113,12 @@ final class SentLog {
         || (plan == null
             ? SyncPins.holdAsLastStop(catalog, branch, stamp)
             : plan.getBranchesList().contains(branch.getId()));
+  }
+
+  /** The merge bases that a partner has once it has the export with this stamp. */
+  List<Sending.Base> basesOf(long stamp) {
+    Sending plan = catalog.get(TABLE, key(stamp));
+    return plan == null ? List.of() : plan.getBasesList();
   }
 
   /** Whether what was sent at this stamp is of a history that has been given up. */

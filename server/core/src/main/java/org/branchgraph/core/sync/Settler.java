@@ -224,6 +224,7 @@ final class Settler {
             .setBaseStamp(mirror.last())
             .setDirect(true)
             .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
+            .addAllBases(owing.copy().getBasesList())
             .addStops(owing.last());
     if (owing.branch().hasDescent()) {
       run.setDescent(owing.branch().getDescent());

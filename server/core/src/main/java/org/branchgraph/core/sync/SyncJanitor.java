@@ -47,6 +47,7 @@ public final class SyncJanitor {
   private static void sweepCopies(Catalog.Update update, long now) {
     CatalogView catalog = update.unguarded();
     Retained retained = new Retained(catalog);
+    KeptBases bases = new KeptBases(catalog);
     long stale = Ages.at(catalog, now).ago(HIDDEN_COPY_KEPT);
     for (Map.Entry<String, Copy> row : catalog.rows(Copies.TABLE, "").entrySet()) {
       int layer = Integer.parseInt(row.getKey());
@@ -59,6 +60,7 @@ public final class SyncJanitor {
           && copy.getWriter().isEmpty()
           && copy.getTouchedAt() < stale
           && retained.forkPoints(held.branch()).isEmpty()
+          && !bases.areIn(held)
           && held.equals(Copies.at(update, layer))) {
         Copies.delete(update, layer, now);
       }

@@ -19,6 +19,7 @@ import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
@@ -30,6 +31,7 @@ import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Stamps;
 
@@ -81,6 +83,15 @@ final class SyncPins {
 
   static boolean everSent(CatalogView catalog, Branch branch) {
     return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+  }
+
+  /** Where the last exports of all branches ended. */
+  static List<Snapshot> exported(CatalogView catalog) {
+    return catalog.rows(Table.PINS, "").entrySet().stream()
+        .filter(row -> Pins.isOwnedBy(row.getKey(), OWNER + FILES + EXPORT))
+        .map(row -> Snapshots.of(row.getValue().getBranch(), row.getValue().getStamp()))
+        .filter(end -> catalog.branch(end.getBranch()) != null)
+        .toList();
   }
 
   /** The last stamp of this cluster's clock that is kept for a partner or for files; else 0. */

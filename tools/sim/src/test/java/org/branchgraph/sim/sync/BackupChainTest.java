@@ -19,6 +19,7 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
@@ -282,9 +283,21 @@ class BackupChainTest {
         assertThat(requireNonNull(found.remove("main")).graph().live()).containsExactly("root");
       }
       assertThat(found).isEqualTo(backup.states());
+      assertOneLayerForEachBranch(fresh.cluster.node(0).gateway().catalog().view());
       found.keySet().forEach(branch -> fresh.populate(branch, "after", 1));
       fresh.assertSound();
       return fresh;
+    }
+
+    /** Its later stamps may lie in a fork of that layer. */
+    private static void assertOneLayerForEachBranch(CatalogView catalog) {
+      assertThat(
+              catalog
+                  .branches()
+                  .filter(each -> !each.getMirror() && each.hasDescent())
+                  .filter(each -> each.getForkedAt() == each.getDescent().getOwn(0).getAfter())
+                  .map(each -> each.getDescent().getOwn(0)))
+          .doesNotHaveDuplicates();
     }
 
     private void restore(

@@ -2,19 +2,27 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.Markers;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.pump.Partner;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot that a later merge needs as its base stays stored. */
 class MergeBaseKeepingTest {
@@ -103,25 +111,134 @@ class MergeBaseKeepingTest {
         });
   }
 
-  @Test
-  @ExpectedToFail("a sync does not carry the snapshots that its branches have merged")
-  void branchesThatMergedAThirdBeforeTheyWereSyncedHaveABase() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void branchesThatMergedAThirdBeforeTheyWereSyncedHaveABase(boolean byFiles) {
     History.play(
         1,
         home -> {
           History lab = home.another("lab");
-          home.fork("main", "fix");
-          home.fork("main", "a");
-          home.fork("main", "b");
-          home.set("fix", "r0", 5);
-          home.merge("fix", "a");
-          home.merge("fix", "b");
-          home.set("a", "r0", 0);
-          home.sync("a", lab, "home");
-          home.sync("b", lab, "home");
+          mergeFixIntoBoth(home);
+          for (String branch : List.of("a", "b")) {
+            if (byFiles) {
+              home.syncByFiles(branch, 0, lab, "home");
+            } else {
+              home.sync(branch, lab, "home");
+            }
+          }
           lab.fork("home/b", "study");
           lab.merge("home/a", "study");
         });
+  }
+
+  @Test
+  void baseThatASyncCarriedIsKeptAndPassedOn() {
+    History.play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          mergeFixIntoBoth(home);
+          home.delete("fix");
+          List.of("a", "b").forEach(branch -> home.sync(branch, lab, "home"));
+          makeCopiesStale(lab.site);
+          lab.age();
+          History third = home.another("third");
+          List.of("home/a", "home/b").forEach(branch -> lab.sync(branch, third, "lab"));
+          third.fork("lab/home/b", "study");
+          third.merge("lab/home/a", "study");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mirrorKeepsTheSnapshotThatAScenarioMergedPastRetention(boolean byFiles) {
+    History.play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.set("main", "r0", 5);
+          home.merge("main", "wet");
+          long since = 0;
+          for (int night = 6; night < 9; night++) {
+            home.set("main", "r0", night);
+            if (byFiles) {
+              since = home.syncByFiles("main", since, lab, "home");
+            } else {
+              home.sync("main", lab, "home");
+            }
+            lab.age();
+          }
+          home.sync("wet", lab, "home");
+          lab.fork("home/wet", "study");
+          lab.merge("home/main", "study");
+        });
+  }
+
+  @Test
+  void baseThatAMirrorHasPassedTravelsByItself() {
+    History.play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.set("main", "r0", 5);
+          home.fork("main", "dry");
+          home.set("main", "r0", 6);
+          home.syncByFiles("main", 0, lab, "home");
+          home.merge("dry", "wet");
+          home.delete("dry");
+          home.sync("wet", lab, "home");
+          lab.fork("home/wet", "study");
+          lab.merge("home/main", "study");
+        });
+  }
+
+  @Test
+  void whatOnlyOneSyncedBranchHasMergedStaysAtHome() {
+    History.play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          mergeFixIntoBoth(home);
+          home.sync("a", lab, "home");
+          int fix = home.site.branch("fix").id();
+
+          assertThat(new Partner(lab.site.client.remote(), "home").holdings().getBranchesList())
+              .hasSize(2)
+              .noneMatch(held -> held.getBranch().getId() == fix);
+        });
+  }
+
+  /** As if no sync had touched them for years. */
+  private static void makeCopiesStale(Site site) {
+    Table<Copy> copies = new Table<>("copy", Copy.parser());
+    Gateway gateway = site.cluster.node(0).gateway();
+    Consumer<Catalog.Update> backdating =
+        update ->
+            update
+                .rows(copies, "")
+                .forEach(
+                    (key, copy) ->
+                        update.put(copies, key, copy.toBuilder().setTouchedAt(1).build()));
+    site.world
+        .lane()
+        .on(
+            gateway.lane(),
+            () -> {
+              gateway.catalog().change(gateway.lane().deadline(5000), backdating);
+              return Done.DONE;
+            })
+        .await();
+    site.world.sleep(120_000);
+  }
+
+  private static void mergeFixIntoBoth(History home) {
+    List.of("fix", "a", "b").forEach(name -> home.fork("main", name));
+    home.set("fix", "r0", 5);
+    home.merge("fix", "a");
+    home.merge("fix", "b");
+    home.set("a", "r0", 0);
   }
 
   @Test

@@ -10,7 +10,6 @@ import org.branchgraph.api.MergeConflict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges whose bases or remains a backup does not get from the catalog's pins. */
 class RestoredMergesTest {
@@ -122,7 +121,6 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("A base that only retention or a mirror holds is in no backup")
   void studyThatMergedAScenarioWhichWasThenDeletedUnmergedComesHome() {
     play(
         1,
