@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A pattern for branch names: {@code *} is any text, {@code ?} any character, {@code [a-f]} one.
  */
 public final class Glob {
+  /** Matches every name and is none. A branch may be called "*", which then means it alone. */
+  public static final String ALL = "[!@]*";
+
   /** One test for each character, or null for a star. */
   private final List<@Nullable IntPredicate> tokens = new ArrayList<>();
 
@@ -30,6 +33,10 @@ public final class Glob {
         tokens.add(character == '*' ? null : each -> character == '?' || each == character);
       }
     }
+  }
+
+  public static boolean isAll(String pattern) {
+    return pattern.equals("*") || pattern.equals(ALL);
   }
 
   /** What every name that matches starts with. */

@@ -68,7 +68,7 @@ public final class Partner {
       List<StoredChunk> chunks, Map<StoredChunk, String> names, Workers workers, Meter meter) {
     Set<Run> runs = Collections.synchronizedSet(new LinkedHashSet<>());
     workers.forEach(
-        StoredChunk.batches(chunks),
+        StoredChunk.batches(StoredChunk.inOrder(chunks)),
         batch -> {
           ApplyRequest.Builder request = ApplyRequest.newBuilder();
           batch.forEach(chunk -> request.addChunks(chunk.read()).addLabels(chunk.label()));

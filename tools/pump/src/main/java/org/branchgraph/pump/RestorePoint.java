@@ -69,7 +69,7 @@ final class RestorePoint {
   }
 
   private static boolean hasAll(Manifest backup) {
-    return backup.getGlobsList().contains("*") && backup.getBranchesCount() > 0;
+    return backup.getGlobsList().stream().anyMatch(Glob::isAll) && backup.getBranchesCount() > 0;
   }
 
   private static Manifest implied(Run run) {

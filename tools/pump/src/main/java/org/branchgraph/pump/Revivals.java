@@ -51,7 +51,7 @@ public final class Revivals {
     String start = new Glob(wide).start();
     // Only a pattern with a slash matches mirrors.
     return wide.equals(narrow)
-        || (wide.equals(start + "*")
+        || ((Glob.isAll(wide) || wide.equals(start + "*"))
             && narrow.startsWith(start)
             && (wide.contains("/") || !narrow.contains("/")));
   }

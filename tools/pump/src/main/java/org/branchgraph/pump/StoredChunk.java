@@ -10,8 +10,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.api.ChunkHead;
+import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
 
 /**
@@ -53,14 +57,41 @@ public record StoredChunk(String label, long size, Opener opener) {
   /** Reads only the chunk's first field, which {@link #verify} vouches for. */
   Run run() {
     try (InputStream in = opener.open()) {
-      in.skipNBytes(ChunkHead.BYTES);
-      CodedInputStream fields = CodedInputStream.newInstance(in);
+      CodedInputStream fields = fields(in);
       fields.readTag();
       return fields.readMessage(Run.parser(), ExtensionRegistryLite.getEmptyRegistry());
     } catch (IOException e) {
       verify();
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** In the order of their keys, so that the cluster need remember only a few ranges as done. */
+  static List<StoredChunk> inOrder(List<StoredChunk> chunks) {
+    Map<StoredChunk, ByteString> starts = new IdentityHashMap<>();
+    chunks.forEach(chunk -> starts.put(chunk, chunk.start()));
+    return chunks.stream()
+        .sorted(Comparator.comparing(starts::get, ByteString.unsignedLexicographicalComparator()))
+        .toList();
+  }
+
+  /**
+   * The span follows the run, and is laid out as a range is. The cluster judges a damaged chunk.
+   */
+  private ByteString start() {
+    try (InputStream in = opener.open()) {
+      CodedInputStream fields = fields(in);
+      fields.skipField(fields.readTag());
+      fields.readTag();
+      return Range.parseFrom(fields.readBytes()).getFrom();
+    } catch (IOException e) {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private static CodedInputStream fields(InputStream in) throws IOException {
+    in.skipNBytes(ChunkHead.BYTES);
+    return CodedInputStream.newInstance(in);
   }
 
   void verify() {

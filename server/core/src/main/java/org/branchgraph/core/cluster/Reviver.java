@@ -5,7 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.Revival;
@@ -18,6 +20,7 @@ import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.graph.Keys;
@@ -181,7 +184,11 @@ final class Reviver {
   }
 
   private void reviveShards(List<Case> cases, List<String> silent, Deadline deadline) {
-    if (cases.stream().allMatch(each -> each.survivor() == null)) {
+    Map<Shard, Long> kept = new HashMap<>();
+    cases.stream()
+        .filter(each -> each.survivor() != null)
+        .forEach(each -> kept.put(each.group().row, each.revival().getKeptStamp()));
+    if (kept.isEmpty()) {
       return;
     }
     catalog
@@ -190,6 +197,7 @@ final class Reviver {
             deadline,
             update -> {
               cases.forEach(each -> reviveShard(update, each));
+              RevivedMirrors.mark(update, kept, clock.now());
               // Clocks that start while these count as present would wait for them.
               silent.forEach(
                   node -> Roster.put(update, Roster.row(update, node).toBuilder().setAbsent(true)));

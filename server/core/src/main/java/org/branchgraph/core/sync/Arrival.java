@@ -97,7 +97,9 @@ record Arrival(CatalogView catalog, Delivery delivery, String key) {
   }
 
   boolean has(long epoch, Span span) {
-    return catalog.get(RECEIPTS, receiptKey(epoch, span)) != null;
+    return catalog.get(RECEIPTS, receiptKey(epoch, span)) != null
+        || (delivery.getSpool() == 0
+            && receipts(epoch).stream().anyMatch(each -> Stretches.includes(each, span)));
   }
 
   String receiptKey(long epoch, Span span) {
@@ -128,7 +130,7 @@ record Arrival(CatalogView catalog, Delivery delivery, String key) {
           status(
               RunStatus.State.INCOMPLETE,
               "%s is waiting for more chunks of stamp %s; %s are in"
-                  .formatted(what, Runs.stamp(run()), received().size()));
+                  .formatted(what, Runs.stamp(run()), Stretches.chunks(received())));
     };
   }
 

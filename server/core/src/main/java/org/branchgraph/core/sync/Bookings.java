@@ -187,6 +187,22 @@ final class Bookings {
     }
   }
 
+  /** Puts one receipt in place of a stretch, unless another step has taken any of that. */
+  void join(Arrival seen, List<ChunkReceipt> stretch) {
+    List<String> keys =
+        stretch.stream()
+            .map(each -> seen.receiptKey(each.getEpoch(), Span.of(each.getSpan())))
+            .toList();
+    if (keys.stream().allMatch(key -> update.get(Arrival.RECEIPTS, key) != null)) {
+      ChunkReceipt joined = Stretches.joined(stretch);
+      String whole = seen.receiptKey(joined.getEpoch(), Span.of(joined.getSpan()));
+      keys.stream()
+          .filter(key -> !key.equals(whole))
+          .forEach(key -> update.remove(Arrival.RECEIPTS, key));
+      update.put(Arrival.RECEIPTS, whole, joined.toBuilder().setReceivedAt(now).build());
+    }
+  }
+
   /** Makes all the run's stops readable at once, if it still has the layer that it completed. */
   void publish(Arrival seen, long settledAt) {
     Arrival arrival = current(seen);
@@ -226,6 +242,9 @@ final class Bookings {
       branch.setDescent(run.getDescent().toBuilder().setMergesUnknownUntil(held.last()));
     } else if (!run.hasDescent() && branch.hasDescent()) {
       branch.getDescentBuilder().setMergesUnknownUntil(Runs.stamp(run));
+    } else if (run.getDescent().getOwnCount() > branch.getDescent().getOwnCount()) {
+      // The source is a mirror that has followed its branch into a restored cluster.
+      branch.getDescentBuilder().clearOwn().addAllOwn(run.getDescent().getOwnList());
     }
     boolean importsKept = run.hasDescent() && run.getImportsKeptFrom() <= Runs.stamp(run);
     branch.setImportsKeptFrom(importsKept ? run.getImportsKeptFrom() : OldImports.NOT_YET);
@@ -268,7 +287,7 @@ final class Bookings {
         // It has nothing for forks to stand on if the mirror has its only stop.
         boolean spare = branch.getPublishedCount() == 1 && mirror != null && mirror.has(last);
         branch.setDeletedAt(spare ? now : 0);
-      } else if (mirror == null || !mirror.copy().getSource().equals(copy.getSource())) {
+      } else if (mirror == null || !mirror.follows(copy.getSource())) {
         if (mirror != null) {
           caller.requireAdmittedBy(mirror.branch());
           branch.clearWriters().addAllWriters(mirror.branch().getWritersList());

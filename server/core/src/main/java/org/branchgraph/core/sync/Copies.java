@@ -42,6 +42,11 @@ final class Copies {
       return Snapshots.lastPublished(branch);
     }
 
+    /** Whether that branch's runs may go on in it. */
+    boolean follows(SourceBranch source) {
+      return copy.getSource().equals(source) && !branch.getIncomplete();
+    }
+
     boolean isFrom(long cluster) {
       return copy.getSource().getCluster() == cluster;
     }
@@ -72,7 +77,8 @@ final class Copies {
     boolean isBefore(SourceBranch source, long stamp, long mirroredAt) {
       boolean twoMirrors =
           !copy.getSource().equals(source) && copy.getMirroredAt() != 0 && mirroredAt != 0;
-      return !isFrom(source.getCluster())
+      return branch.getIncomplete()
+          || !isFrom(source.getCluster())
           || (twoMirrors ? copy.getMirroredAt() < mirroredAt : last() < stamp);
     }
 
@@ -101,6 +107,7 @@ final class Copies {
   /** Those that a run may build on: also mirrors that lost their name, while they are stored. */
   static List<Held> bases(CatalogView catalog, String origin, SourceBranch source) {
     return published(catalog, prefix(origin, source)).stream()
+        .filter(held -> held.follows(source))
         .filter(
             held ->
                 held.branch().getDeletedAt() == 0

@@ -30,6 +30,7 @@ import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -39,6 +40,11 @@ final class Inbox {
   private static final int CHUNKS_MAX = 1024;
   private static final int CHUNKS_AT_ONCE = 128;
   private static final long CARGO_BYTES_AT_ONCE = 16 << 20;
+
+  /** A run's receipts are joined about once in so many chunks, and only if it has more. */
+  private static final int RECEIPTS_PER_JOIN = 64;
+
+  private static final long JOIN_MILLIS = 600_000;
 
   /** The stamp of every record in a spool. */
   private static final long SPOOL_STAMP = 1;
@@ -121,6 +127,28 @@ final class Inbox {
           0,
           deadline,
           bookings -> stored.forEach(each -> bookings.receive(each.arrival(), each.receipt())));
+      stored.stream().map(Stored::arrival).forEach(this::considerJoining);
+    }
+  }
+
+  /** By chance, or all the calls that overlap would do it. If it fails, a later one does. */
+  private void considerJoining(Arrival seen) {
+    Arrival arrival = seen.in(gateway.catalog().view());
+    // A spool's receipts say where its chunks lie, and are matched with those written.
+    if (arrival.delivery().getSpool() == 0
+        && arrival.written().size() > RECEIPTS_PER_JOIN
+        && gateway.lane().random().nextInt(RECEIPTS_PER_JOIN) == 0) {
+      Promise<Done> unused = gateway.lane().start(() -> joinReceipts(arrival));
+    }
+  }
+
+  private void joinReceipts(Arrival arrival) {
+    Deadline deadline = gateway.lane().deadline(JOIN_MILLIS);
+    List<List<ChunkReceipt>> stretches = Stretches.of(arrival.written());
+    if (!stretches.isEmpty()) {
+      new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery())
+          .finishWithin(stretches, deadline);
+      book(0, deadline, bookings -> stretches.forEach(each -> bookings.join(arrival, each)));
     }
   }
 

@@ -36,6 +36,7 @@ record Replacement(Catalog.Update update, Copies.Held mirror) {
     List<Descent.Segment> own = mirror.branch().getDescent().getOwnList();
     List<Descent.Segment> later = heir.getDescent().getOwnList();
     return !own.isEmpty()
+        && !mirror.branch().getIncomplete()
         && later.size() > own.size()
         && later.subList(0, own.size()).equals(own)
         && later.get(own.size()).getAfter() >= mirror.last()

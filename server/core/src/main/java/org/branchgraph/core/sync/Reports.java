@@ -30,7 +30,8 @@ final class Reports {
   static Holdings holdings(CatalogView catalog, String origin) {
     Holdings.Builder holdings =
         Holdings.newBuilder().setCluster(Runs.cluster(catalog)).setOrigin(origin);
-    for (Copies.Held held : Copies.under(catalog, origin)) {
+    for (Copies.Held held :
+        Iterables.filter(Copies.under(catalog, origin), each -> !each.branch().getIncomplete())) {
       holdings
           .addBranchesBuilder()
           .setBranch(held.copy().getSource())
@@ -113,7 +114,7 @@ final class Reports {
           .setIdleMillis(Math.max(0, now - last) / Stamps.MILLISECOND)
           .setName(Runs.mirrorName(arrival.delivery().getOrigin(), arrival.run()))
           .setStamp(Runs.stamp(arrival.run()))
-          .setChunks(received.size())
+          .setChunks(Stretches.chunks(received))
           .setRecords(received.stream().mapToLong(ChunkReceipt::getRecords).sum())
           .setShare(Math.max(0, 1 - (double) missing / Spans.HASHES))
           .setStatus(arrival.status());

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -142,15 +143,33 @@ final class RunWriter {
    * cuts may overlap, so their steps are not added up; the layer is asked instead.
    */
   void finish(Collection<ChunkReceipt> receipts, Deadline deadline) {
+    Set<String> cut = cutOwners(receipts);
+    if (!isFounding() || !cut.isEmpty()) {
+      finish(cut, deadline);
+    }
+  }
+
+  /** The same for the owners that lie wholly within stretches of chunks, before the others come. */
+  void finishWithin(List<List<ChunkReceipt>> stretches, Deadline deadline) {
+    Set<String> inner = new TreeSet<>();
+    for (List<ChunkReceipt> stretch : stretches) {
+      inner.addAll(
+          Sets.difference(cutOwners(stretch), cutOwners(List.of(Stretches.joined(stretch)))));
+    }
+    finish(inner, deadline);
+  }
+
+  private static Set<String> cutOwners(Collection<ChunkReceipt> receipts) {
     Set<String> cut = new TreeSet<>();
     for (ChunkReceipt receipt : receipts) {
       Stream.of(receipt.getSpan().getFrom(), receipt.getSpan().getTo())
           .filter(Bounds::cutsOwner)
           .forEach(bound -> cut.add(Keys.entity(bound)));
     }
-    if (isFounding() && cut.isEmpty()) {
-      return;
-    }
+    return cut;
+  }
+
+  private void finish(Set<String> cut, Deadline deadline) {
     // Stragglers from earlier runs could bring back versions that pruning has since removed.
     long settled = writer.fence(deadline);
     List<Trail.HashStep> steps = new ArrayList<>();

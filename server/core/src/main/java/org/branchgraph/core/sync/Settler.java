@@ -210,9 +210,7 @@ final class Settler {
     Branch holder = catalog.branchNamed(name);
     Copies.Held mirror = holder == null ? null : Copies.at(catalog, holder.getId());
     SourceBranch source = owing.copy().getSource();
-    if (mirror == null
-        || !mirror.copy().getSource().equals(source)
-        || mirror.last() >= owing.last()) {
+    if (mirror == null || !mirror.follows(source) || mirror.last() >= owing.last()) {
       book(List.of(owing), Bookings::review);
       return;
     }

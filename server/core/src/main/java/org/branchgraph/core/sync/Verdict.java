@@ -56,7 +56,7 @@ sealed interface Verdict {
     } else if (!run.hasBase()) {
       return new Found(null);
     }
-    boolean sameBranch = mirror != null && mirror.copy().getSource().equals(run.getBranch());
+    boolean sameBranch = mirror != null && mirror.follows(run.getBranch());
     Verdict verdict = onBase(catalog, origin, run, sameBranch ? mirror : null);
     boolean baseMissing = verdict instanceof Early && Runs.continues(run);
     if (behind

@@ -1,8 +1,11 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.CompareGrpc;
@@ -18,7 +21,6 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long jobs draw on the same memory as clients do. */
 class JobMemoryTest {
@@ -92,7 +94,6 @@ class JobMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("every node holds a row of the catalog for each chunk of a run until it is whole")
   void aRunOfManyChunksTakesFewRowsOfTheCatalog() {
     Pair.play(
         1,
@@ -104,6 +105,50 @@ class JobMemoryTest {
           var receipts = new Table<>("chunk", ChunkReceipt.parser());
           var catalog = pair.target.cluster.node(0).gateway().catalog().view();
           assertThat(catalog.rows(receipts, "").size()).isLessThan(chunks.size() / 2);
+
+          assertThat(pair.apply(chunks)).isEmpty();
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void runWhoseReceiptsWereJoinedIsFinishedInChunksOfAnotherSize() {
+    Pair.play(
+        3,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 100);
+          pair.source.branch("main").fork("wet");
+          for (String prefix : List.of("s", "t")) {
+            pair.source.populate("main", prefix, 300);
+            pair.source.remove("main", prefix + "0");
+            pair.syncAndDie(2, 400, "main", "wet");
+            pair.sync(3, "main", "wet");
+            pair.assertMirrored("main", "wet");
+          }
+        });
+  }
+
+  @Test
+  void restoreOfManyFilesInAnyOrderTakesFewRowsOfTheCatalog() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 1500);
+          List<ByteString> chunks = new ArrayList<>(pair.export(0, 2, "main").chunks());
+          Collections.shuffle(chunks, pair.world.random());
+          List<ByteString> most = chunks.subList(1, chunks.size());
+
+          assertThatThrownBy(() -> pair.target.restore(most, List.of()))
+              .hasMessageContaining("%s are in", most.size());
+          var receipts = new Table<>("chunk", ChunkReceipt.parser());
+          var catalog = pair.target.cluster.node(0).gateway().catalog().view();
+          assertThat(catalog.rows(receipts, "").size()).isLessThan(chunks.size() / 2);
+
+          pair.target.restore(chunks, List.of());
+          assertThat(pair.target.digest("main")).isEqualTo(pair.source.digest("main"));
+          pair.target.assertSound();
         });
   }
 

@@ -145,6 +145,30 @@ class RestoredMergesTest {
         });
   }
 
+  @Test
+  void copyOfATaggedMirrorLearnsThatItFollowsARestoredSource() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          History third = home.another("third");
+          home.sync("main", lab, "basin");
+          lab.site.tag("basin/main", "paper", 0);
+          lab.sync("basin/main", third, "lab");
+          home.backUp();
+          History heir = home.restored("heir");
+          heir.set("main", "r0", 7);
+          heir.sync("main", lab, "basin");
+          lab.sync("basin/main", third, "lab");
+          third.fork("lab/basin/main", "study");
+          third.set("study", "gauge", 1);
+          heir.set("main", "r0", 0);
+
+          third.sync("study", heir, "third");
+          heir.merge("third/study", "main");
+        });
+  }
+
   private static List<MergeConflict> conflicts(History history, String source, String target) {
     return History.send(history.site, History.request(source, target).setDryRun(true))
         .getConflictsList();

@@ -1,0 +1,58 @@
+package org.branchgraph.core.catalog;
+
+import java.util.Map;
+import org.branchgraph.core.graph.Keys;
+
+/** Keeps syncs from building on what a revival may have taken from this cluster's mirrors. */
+public final class RevivedMirrors {
+  private final CatalogView catalog;
+  private final Map<Shard, Long> kept;
+
+  private RevivedMirrors(CatalogView catalog, Map<Shard, Long> kept) {
+    this.catalog = catalog;
+    this.kept = kept;
+  }
+
+  /** Takes the revived shards, each with the stamp up to which it has lost nothing. */
+  public static void mark(Catalog.Update update, Map<Shard, Long> kept, long now) {
+    RevivedMirrors revived = new RevivedMirrors(update.unguarded(), kept);
+    // A spool has no epoch, and notices by itself that a chunk is gone.
+    for (Branch seen :
+        update.unguarded().branches().filter(b -> b.getMirror() && b.getEpoch() != 0).toList()) {
+      if (revived.mayLack(seen, Long.MAX_VALUE)
+          && update.branch(seen.getId()) instanceof Branch copy) {
+        boolean unpublished = copy.getPublishedCount() == 0;
+        boolean incomplete =
+            unpublished || revived.mayLack(copy, copy.getPublishedList().getLast().getSettledAt());
+        // The new epoch voids the receipts of an unfinished run.
+        Branch.Builder marked = copy.toBuilder().setEpoch(copy.getEpoch() + 2);
+        if (incomplete && copy.getName().isEmpty() && copy.getDeletedAt() == 0) {
+          marked.setDeletedAt(now);
+        }
+        update.put(marked.setIncomplete(incomplete || copy.getIncomplete()));
+      }
+    }
+  }
+
+  /**
+   * Whether it may lack what was written to it by that stamp of this cluster, or to its parents.
+   */
+  private boolean mayLack(Branch copy, long settledAt) {
+    long written = settledAt;
+    for (Branch layer = copy; layer != null; layer = catalog.branch(layer.getParent())) {
+      if (written > keptOf(layer.getId())) {
+        return true;
+      }
+      written = layer.getSettledAt();
+    }
+    return false;
+  }
+
+  private long keptOf(int layer) {
+    return kept.entrySet().stream()
+        .filter(shard -> Keys.firstPosition(layer) < shard.getKey().getTo())
+        .filter(shard -> Keys.firstPosition(layer + 1) > shard.getKey().getFrom())
+        .mapToLong(Map.Entry::getValue)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+}
