@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class KeptBases {
                 base ->
                     Copies.bases(catalog, mirror.getOrigin(), base.getSource()).stream()
                         .filter(copy -> copy.has(base.getStamp()))
+                        .sorted(Comparator.comparing(Copies.Held::isHidden))
                         .limit(1)
                         .map(copy -> Snapshots.of(copy.layer(), base.getStamp())))
             .toList();

@@ -100,8 +100,10 @@ public final class LostCopies {
       return null;
     }
     Descents descents = new Descents(catalog);
-    if (descents.localId(descents.name(layer, stamp)) != 0) {
-      return new SentLog(catalog).disowns(stamp, new Pauses(catalog)) ? copy.getSource() : null;
+    int own = descents.localId(descents.name(layer, stamp));
+    if (own != 0) {
+      boolean lost = new SentLog(catalog).disowns(catalog.branch(own), stamp, new Pauses(catalog));
+      return lost ? copy.getSource() : null;
     }
     String prefix = prefix(copy.getOrigin(), copy.getSource().getCluster());
     return catalog.rows(TABLE, prefix).entrySet().stream()

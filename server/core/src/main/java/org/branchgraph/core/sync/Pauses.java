@@ -54,6 +54,10 @@ final class Pauses {
     return all;
   }
 
+  boolean includes(long stamp) {
+    return LostCommits.isIn(pauses, stamp);
+  }
+
   /** Whether what a partner was sent at this stamp may have commits that this cluster lacks. */
   boolean mayHaveLost(long stamp) {
     return LostCommits.isIn(doubted(KEPT), stamp);

@@ -21,6 +21,7 @@ import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.log.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stamps that this cluster has sent. If its folders were put back from a copy, a partner may
@@ -127,10 +128,16 @@ final class SentLog {
         || LostCommits.mayBeIn(catalog, stamp);
   }
 
-  /** As {@link #denies}, also for a stamp that has left the record. */
-  boolean disowns(long stamp, Pauses pauses) {
+  /**
+   * As {@link #denies}, also for a stamp that has left the record. Folders from before there was a
+   * record may have been put back too, and then only the branch's pins vouch for a stamp.
+   */
+  boolean disowns(@Nullable Branch branch, long stamp, Pauses pauses) {
     return denies(stamp)
-        || (!stops.get().contains(stamp) && LostCommits.isIn(pauses.givenUp(), stamp));
+        || (!stops.get().contains(stamp) && LostCommits.isIn(pauses.givenUp(), stamp))
+        || (branch != null
+            && (pauses.includes(stamp) || stamp > lastStamp())
+            && !vouchesFor(branch, stamp));
   }
 
   private static String key(long stamp) {

@@ -43,7 +43,7 @@ final class SharedBases {
   }
 
   /**
-   * Returns each under the id of a goal that holds it.
+   * Returns each under the ids of the goals that merged it, and of the first that holds it.
    *
    * @param mirrored the snapshots at which the partner's mirrors are
    */
@@ -66,11 +66,13 @@ final class SharedBases {
   private SetMultimap<Integer, Snapshot> heldBy(List<Snapshot> goals) {
     SetMultimap<Integer, Snapshot> merged = LinkedHashMultimap.create();
     SetMultimap<Integer, Integer> takers = HashMultimap.create();
+    ListMultimap<Integer, Snapshot> taken = ArrayListMultimap.create();
     lines.forEach(
         (id, stamp) -> {
           for (Snapshot each : mergedInto(id, stamp)) {
             merged.put(each.getBranch(), each);
             takers.put(each.getBranch(), id);
+            taken.put(id, each);
           }
         });
     SetMultimap<Integer, Snapshot> bases = LinkedHashMultimap.create();
@@ -90,12 +92,17 @@ final class SharedBases {
         }
       }
     }
+    Set<Snapshot> shared = Set.copyOf(bases.values());
+    for (Snapshot goal : goals) {
+      int id = goal.getBranch();
+      taken.get(id).stream().filter(shared::contains).forEach(base -> bases.put(id, base));
+    }
     return bases;
   }
 
   /** Also through branches that the partner lacks, but not what the line descends from. */
   private List<Snapshot> mergedInto(int id, long stamp) {
-    if (!byTarget.containsKey(id)) {
+    if (!byTarget.containsKey(id) && !Snapshots.branch(catalog, id).getMirror()) {
       return List.of();
     }
     Map<Integer, Long> inherited = new HashMap<>();
@@ -144,6 +151,12 @@ final class SharedBases {
         sources.add(Snapshots.of(pin.source(), pin.stamp()));
       }
     }
+    // Other bases of a mirror may be copies of the partner's own, and would go to and fro for ever.
+    KeptBases.of(catalog, snapshot.getBranch()).stream()
+        .filter(base -> base.getBranch() != snapshot.getBranch())
+        .filter(base -> lines.containsKey(base.getBranch()))
+        .filter(base -> base.getStamp() <= snapshot.getStamp())
+        .forEach(sources::add);
     return sources;
   }
 

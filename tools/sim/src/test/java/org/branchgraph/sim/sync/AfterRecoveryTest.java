@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
@@ -80,8 +82,9 @@ class AfterRecoveryTest {
         });
   }
 
-  @Test
-  void mirrorOfAScenarioThatNoBackupHasIsAhead() {
+  @ParameterizedTest
+  @ValueSource(strings = {"*", Glob.ALL})
+  void mirrorOfAScenarioThatNoBackupHasIsAhead(String all) {
     Pair.play(
         1,
         SPEC,
@@ -90,7 +93,7 @@ class AfterRecoveryTest {
           pair.sync(0, "dry");
           pair.source.client.deleteBranch("dry");
           List<ByteString> chunks = new ArrayList<>();
-          Manifest full = backUp(pair.source, "*", 0, chunks);
+          Manifest full = backUp(pair.source, all, 0, chunks);
           pair.source.branch("main").fork("wet");
           pair.source.populate("wet", "only", 1);
           pair.sync(0, "wet");
@@ -239,6 +242,32 @@ class AfterRecoveryTest {
           new Merges(lab).merge("origin/main", "rescue");
           assertThat(lab.graph("rescue").entities()).containsOnlyKeys("root", "lost0", "new0");
           assertThat(lab.graph("rescue")).isEqualTo(home.graph("main"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsThatACopyFromBeforeTheUpgradeLacksComeHome(boolean takesOverFirst) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          putBack.run();
+          long upgradedAt = home.branch("main").latestStamp();
+          home.changeCatalog(update -> Figure.REMAINS_SINCE.set(update, upgradedAt));
+          pair.target.branch("origin/main").fork("rescue");
+          if (takesOverFirst) {
+            sync(home, pair.target, "main", true);
+          }
+
+          sync(pair.target, home, "rescue", false);
+          new Merges(home).merge("origin/rescue", "main");
+          assertThat(home.graph("main")).isEqualTo(pair.target.graph("rescue"));
         });
   }
 

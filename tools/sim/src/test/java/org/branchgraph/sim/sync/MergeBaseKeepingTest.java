@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.Markers;
@@ -23,6 +20,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot that a later merge needs as its base stays stored. */
 class MergeBaseKeepingTest {
@@ -195,6 +193,22 @@ class MergeBaseKeepingTest {
   }
 
   @Test
+  @ExpectedToFail("the fork travels as a difference from a later stamp, without its fork point")
+  void forkThatTheMirrorOfItsParentHasPassedMergesWithThatMirror() {
+    History.play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.set("main", "r0", 5);
+          home.syncByFiles("main", 0, lab, "home");
+          home.sync("wet", lab, "home");
+          lab.fork("home/wet", "study");
+          lab.merge("home/main", "study");
+        });
+  }
+
+  @Test
   void whatOnlyOneSyncedBranchHasMergedStaysAtHome() {
     History.play(
         1,
@@ -213,23 +227,13 @@ class MergeBaseKeepingTest {
   /** As if no sync had touched them for years. */
   private static void makeCopiesStale(Site site) {
     Table<Copy> copies = new Table<>("copy", Copy.parser());
-    Gateway gateway = site.cluster.node(0).gateway();
-    Consumer<Catalog.Update> backdating =
+    site.changeCatalog(
         update ->
             update
                 .rows(copies, "")
                 .forEach(
                     (key, copy) ->
-                        update.put(copies, key, copy.toBuilder().setTouchedAt(1).build()));
-    site.world
-        .lane()
-        .on(
-            gateway.lane(),
-            () -> {
-              gateway.catalog().change(gateway.lane().deadline(5000), backdating);
-              return Done.DONE;
-            })
-        .await();
+                        update.put(copies, key, copy.toBuilder().setTouchedAt(1).build())));
     site.world.sleep(120_000);
   }
 

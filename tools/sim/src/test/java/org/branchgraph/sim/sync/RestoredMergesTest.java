@@ -146,6 +146,27 @@ class RestoredMergesTest {
   }
 
   @Test
+  void studyOfADeletedScenarioThatHadMergedMainComesHome() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.set("main", "r0", 7);
+          home.merge("main", "wet");
+          home.set("main", "r0", 8);
+          List.of("main", "wet").forEach(name -> home.sync(name, lab, "basin"));
+          lab.fork("basin/wet", "study");
+          home.delete("wet");
+          home.backUp();
+
+          History restored = home.restored("restored");
+          lab.sync("study", restored, "lab");
+          restored.merge("lab/study", "main");
+        });
+  }
+
+  @Test
   void copyOfATaggedMirrorLearnsThatItFollowsARestoredSource() {
     play(
         1,

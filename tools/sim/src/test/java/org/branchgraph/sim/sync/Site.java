@@ -22,6 +22,9 @@ import org.branchgraph.api.Manifest;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
@@ -117,6 +120,19 @@ final class Site {
           SyncSourceGrpc.getForgetPartnerMethod(),
           ForgetPartnerRequest.newBuilder().setId(partner.getId()).build());
     }
+  }
+
+  void changeCatalog(Consumer<Catalog.Update> change) {
+    Gateway gateway = cluster.node(0).gateway();
+    world
+        .lane()
+        .on(
+            gateway.lane(),
+            () -> {
+              gateway.catalog().change(gateway.lane().deadline(5000), change);
+              return Done.DONE;
+            })
+        .await();
   }
 
   void restartWithClockError(long millis) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.pump.Pump;
@@ -315,8 +316,9 @@ class TwoHistoriesTest {
         });
   }
 
-  @Test
-  void fullBackupAfterARevivalSupersedesOneOfAPattern() {
+  @ParameterizedTest
+  @ValueSource(strings = {"*", Glob.ALL})
+  void fullBackupAfterARevivalSupersedesOneOfAPattern(String all) {
     Pair.play(
         1,
         SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
@@ -325,7 +327,7 @@ class TwoHistoriesTest {
           pair.source.branch("main").fork("wet-1");
           Manifest earlier = backUp(pair, "wet-*", new ArrayList<>());
           revive.run();
-          Manifest later = backUp(pair, "*", new ArrayList<>());
+          Manifest later = backUp(pair, all, new ArrayList<>());
 
           assertThat(Revivals.isSuperseded(earlier, List.of(earlier, later))).isTrue();
         });
