@@ -1,11 +1,15 @@
-# Merges on a partner are refused for want of a third branch's snapshot
+# Merges on a partner were refused for want of a third branch's snapshot
 
-**Found by** the twin histories: about a third of those with a partner have such a refusal. **This is still open.**
+**Found by** the twin histories: about a third of those with a partner had such a refusal. **One case is still open.**
 
-**Cause.** If two branches have both merged a third, that snapshot is their base. A backup carries it, but a sync carries only the branches that it names and their fork points.
+**Cause.** If two branches have both merged a third, that snapshot is their base. A backup carried it, but a sync carried only the branches that it named and their fork points. A mirror also forgot the merged stamps that it did get, after retention.
 
-**Fix.** None yet. The refusal names the base, and `--from-fork-point` now lists what it cannot judge. A sync would have to send the pinned bases of its branches as hidden copies.
+**Fix.** A sync or export sends each merged snapshot that two of the partner's branches hold (`SharedBases`). Its runs list them, and the partner keeps what is listed (`KeptBases`). What one branch alone has merged stays at home, or every sync of `main` would send all its scenarios.
 
-**Cost.** None.
+**Cost.** The partner stores those snapshots, and sees values in them that lost a conflict. A base below all stamps that the partner can build on travels as a whole state, and so does the first one that a study's incremental export brings home.
+Each chunk lists its run's bases, at about 30 bytes each. Exports now stop at merged stamps, as syncs did. I did not measure any of this.
 
-**Test.** `MergeBaseKeepingTest.branchesThatMergedAThirdBeforeTheyWereSyncedHaveABase`, marked as expected to fail.
+**Still open.** A fork that is first sent after its parent's mirror has passed the fork point travels as a difference from a later stamp, so the fork point is on no partner. A layer cannot be built on a later stamp than its own,
+so sending it would often take the parent's whole state, which `SyncTest.forkFromBeforeTheLastSyncTravelsAsADifference` forbids. A partner's backup also lacks such a fork point where only a hidden copy has it.
+
+**Tests.** `MergeBaseKeepingTest`. `forkThatTheMirrorOfItsParentHasPassedMergesWithThatMirror` is marked as expected to fail.

@@ -1,14 +1,14 @@
 # Two kinds of merge differ after a restore
 
-Found by the model that wrote `RoundTripTest`. The first kind is fixed, and the second is still open.
+Found by the model that wrote `RoundTripTest`. The first kind is fixed, and the second in its common forms.
 
 **Old remains.** An id was collected, and its remains were pruned between two backups of a chain. Later both sides created that id again. The restored cluster still had the remains, took them for the base, and
 missed a conflict. The cause was in the merge: see [ids that are used again](bug-reused-ids-in-merges.md).
 
 **Bases that nothing pins.** A partner's study has merged a scenario, which was then deleted unmerged. The base is the scenario's fork
 point, which the original has for one more retention, or for as long as some mirror has it. No backup holds it, so the restored cluster
-refuses the merge and names the base. Backing up every deleted branch that was synced would cover the first case, but such a branch can be
-erased while the backup runs, which would then fail. A better way is for a study's sync to carry the bases of its merges.
+refused the merge. A study's sync now [carries its bases](bug-base-of-a-third-branch-is-not-synced.md). With the allowance for such refusals taken out, 2 of the round trip's 24 seeds still fail.
+One needs the fork point of a fork that travelled as a difference. I did not trace the other, seed 5.
 
 **What the round trip allows.** It compares all merges, also after increments of histories with garbage. With the exclusions simply removed, 9 of 600 seeds differed. Those that I traced were of two kinds, in which the heir has a conflict more:
 

@@ -389,3 +389,10 @@ Where the heir has a `deleted or collected` conflict, all else in the two result
 ## The twins' excuse for a doubted deletion
 
 In varied histories `Twins` took `deleted or collected` for the twin's `deleted`. It now demands the same words.
+
+## Restores and carried bases
+
+| Test | Change |
+| --- | --- |
+| `BackupChainTest` | Stricter. Each restore must leave a branch in one layer, and a second random test restores backups that do not go on from each other. The plain first sync that the second reader missed is there since 17f1597f. |
+| `RestoredPastTest.tagBelowAForkPointStopsNoRestore` | Joined with `tagBelowAForkPointOutlastsALaterBackupOfMain`, which makes its demand too. |

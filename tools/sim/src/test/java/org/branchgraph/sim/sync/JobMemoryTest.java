@@ -21,6 +21,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long jobs draw on the same memory as clients do. */
 class JobMemoryTest {
@@ -102,12 +103,26 @@ class JobMemoryTest {
           pair.source.populate("main", "r", 500);
           List<ByteString> chunks = pair.export(0, 2, "main").chunks();
           pair.apply(chunks.subList(1, chunks.size()));
-          var receipts = new Table<>("chunk", ChunkReceipt.parser());
-          var catalog = pair.target.cluster.node(0).gateway().catalog().view();
-          assertThat(catalog.rows(receipts, "").size()).isLessThan(chunks.size() / 2);
+          assertThat(receipts(pair.target)).isLessThan(chunks.size() / 2);
 
           assertThat(pair.apply(chunks)).isEmpty();
           pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("each chunk in a spool is found by a row of its own")
+  void setThatWaitsInASpoolTakesFewRowsOfTheCatalog() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Pair.Export first = pair.export(0, 0, "main");
+          pair.apply(first.chunks());
+          pair.source.populate("main", "r", 300);
+          List<ByteString> chunks = pair.export(first.stamp(), 2, "main").chunks();
+          pair.apply(chunks.subList(1, chunks.size()));
+          assertThat(receipts(pair.target)).isLessThan(chunks.size() / 2);
         });
   }
 
@@ -142,14 +157,17 @@ class JobMemoryTest {
 
           assertThatThrownBy(() -> pair.target.restore(most, List.of()))
               .hasMessageContaining("%s are in", most.size());
-          var receipts = new Table<>("chunk", ChunkReceipt.parser());
-          var catalog = pair.target.cluster.node(0).gateway().catalog().view();
-          assertThat(catalog.rows(receipts, "").size()).isLessThan(chunks.size() / 2);
+          assertThat(receipts(pair.target)).isLessThan(chunks.size() / 2);
 
           pair.target.restore(chunks, List.of());
           assertThat(pair.target.digest("main")).isEqualTo(pair.source.digest("main"));
           pair.target.assertSound();
         });
+  }
+
+  private static int receipts(Site site) {
+    var receipts = new Table<>("chunk", ChunkReceipt.parser());
+    return site.cluster.node(0).gateway().catalog().view().rows(receipts, "").size();
   }
 
   /** The job must neither end while the node's memory is taken, nor keep any afterwards. */

@@ -1,0 +1,12 @@
+# With a cold copy from before the upgrade, a rescue merged as no change
+
+**Found by** a model, testing independently. The merge exited with 0, and `main` lacked the commits.
+
+**Cause.** The record of what was sent begins at the upgrade, which such a copy goes through again. The lost stamp lay before that, so nothing denied it.
+
+**Fix.** At home, a copy of an own snapshot also counts as lost if it lies in a pause, or after the last plan, and no pin or record vouches for it.
+
+**Cost.** A study of a partner that 0.2.0 had forgotten can be taken for lost. It then merges from the branch's own snapshot, and is refused once that is past retention.
+The partner is not told of such a range, so there a merge of the mirror into the rescue is not refused. That is by reading, and has no test.
+
+**Test.** `AfterRecoveryTest.commitsThatACopyFromBeforeTheUpgradeLacksComeHome`.
