@@ -17,4 +17,7 @@ One needs the fork point of a fork that travelled as a difference. I did not tra
 
 The test allows these. It once allowed the heir a conflict fewer too, where the original reported [a deletion that nobody made](bug-study-meets-pruned-remains.md). It also allows a refusal for a missing base where a mirror takes part.
 
+**Garbage that a study merged.** One of 1,000 fresh seeds had a `type` conflict in the original alone. The study had merged a collected entity's remains from its mirror, the original had pruned them from the base, and then used the id again.
+`garbageThatAStudyMergedFromAMirrorConflictsWithNoNewEntity` stages that. It failed before syncs carried bases and pruning spared more for partners, and passes since. I did not find out which of the two cured it.
+
 **Tests.** `RoundTripTest` and `RestoredMergesTest`.

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sync, backup, restore, diff, digest, merge and check, between real nodes. */
 class SyncCommandsTest {
@@ -127,6 +129,24 @@ class SyncCommandsTest {
     assertThat(digest(partner, "old/main")).isEqualTo("9adaed45bce17c07a9f45dfebace58aa");
     assertThat(digest(partner, "old/wet")).isEqualTo("3c7f46238f1519e4179ed2798220a2fe");
     assertThat(on(partner, "check", "--branch", "old/*").get("ok").asBoolean()).isTrue();
+  }
+
+  /**
+   * Each fixture is a whole export and an increment; the digests are those that its source gave.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 6c7784e3cbdadad2170465e8445e9421, 6d5227415f351bd89aca2ebc604f6a63",
+    "3, d97c1d85ddd5f47dc2dfc9f62b62f52d, da56bfe37130358346a592ca4753cb6f"
+  })
+  void chunksOfLaterFormatsStillApply(int format, String one, String other)
+      throws URISyntaxException {
+    Path fixture = Path.of(getClass().getResource("/chunks-format-" + format).toURI());
+    String as = "format" + format;
+    assertThat(on(partner, "sync", "--as", as, "--apply", fixture).get("waiting")).isEmpty();
+    assertThat(List.of(digest(partner, as + "/main"), digest(partner, as + "/wet")))
+        .containsExactlyInAnyOrder(one, other);
+    assertThat(on(partner, "check", "--branch", as + "/*").get("ok").asBoolean()).isTrue();
   }
 
   @Test

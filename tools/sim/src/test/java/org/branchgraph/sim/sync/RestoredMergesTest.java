@@ -167,6 +167,35 @@ class RestoredMergesTest {
   }
 
   @Test
+  void garbageThatAStudyMergedFromAMirrorConflictsWithNoNewEntity() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          site.branch("main").write(tx -> tx.create("dam", "Dam", Map.of()));
+          while (site.graph("main").entities().containsKey("dam")) {
+            site.world.sleep(1000);
+            site.client.collect(false);
+          }
+          home.sync("main", lab, "basin");
+          lab.merge("basin/main", "study");
+          home.age();
+          site.branch("main")
+              .write(
+                  tx -> {
+                    tx.create("dam", "Weir", Map.of());
+                    tx.link("root", "has", "dam");
+                  });
+          lab.sync("study", home, "lab");
+
+          assertThat(conflicts(home, "lab/study", "main")).isEmpty();
+        });
+  }
+
+  @Test
   void copyOfATaggedMirrorLearnsThatItFollowsARestoredSource() {
     play(
         1,
