@@ -19,4 +19,4 @@ As a prop it would change digests and exports, and a program that links again wo
 import `a,b`, remove the prop, import `a,`; and import `a,`, import a canal from `a` to `b`, import `a,` again. The second must change nothing.
 A reach between junctions whose props are gone keeps its link if the files name neither of its old junctions, since only a scan of the branch would find it.
 
-**Test.** `OtherLinksTest`. `aReachThatBecomesAnOutletLosesItsLinkAlthoughItsPropIsGone` is expected to fail.
+**Test.** `OtherLinksTest`. `aReachThatBecomesAnOutletLosesItsLinkAlthoughItsPropIsGone` and `aReachBetweenNewJunctionsLosesItsLinkAlthoughItsPropsAreGone` are expected to fail.

@@ -12,6 +12,6 @@
 
 **Weighed and dropped.** Giving the second table a parallel link: nothing would tell the two apart at the next correction. Counting the files' own columns as claims: a river's outlet or main stem is often its next reach too, and one table would need options. If one file is imported twice, with two columns as the target, the second run restores a link that the first has removed.
 
-**Not covered.** A table of links leaves no prop behind. If a river's row names the ends of one of its links, the two are the same link, and it goes when the row moves.
+**Still open.** A table of links leaves no prop behind. If a river's row names the ends of one of its links, the two are the same link, and it goes when the row moves.
 
-**Test.** `OtherLinksTest.aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption`, and `SeveralTablesTest`.
+**Test.** `OtherLinksTest.aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption`, and `SeveralTablesTest`. Marked as expected to fail: `aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo` and `aFileThatIsImportedForTwoColumnsKeepsTheLinkThatOneStillNames`.

@@ -503,6 +503,42 @@ class OtherLinksTest {
     assertThat(links()).contains("a link c 0");
   }
 
+  @Test
+  @ExpectedToFail("A table of links leaves no trace, so a river's row takes the link for its own")
+  void aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo() throws IOException {
+    options.links = files("source,target,km\na,b,2\n");
+    graph.load(options, Long.MAX_VALUE);
+    river("id,to\na,b\n");
+    river("id,to\na,c\n");
+
+    assertThat(links()).containsExactly("a link b 0", "a link c 0");
+  }
+
+  @Test
+  @ExpectedToFail("A column of the same file may as well name an outlet, and claims no link")
+  void aFileThatIsImportedForTwoColumnsKeepsTheLinkThatOneStillNames() throws IOException {
+    for (String column : List.of("down", "diversion")) {
+      options.targetColumn = column;
+      river("id,down,diversion\na,b,b\n");
+    }
+    options.targetColumn = "down";
+    river("id,down,diversion\na,c,b\n");
+
+    assertThat(links()).containsExactly("a link b 0", "a link c 0");
+  }
+
+  @Test
+  @ExpectedToFail("Only a scan of the branch would find the link")
+  void aReachBetweenNewJunctionsLosesItsLinkAlthoughItsPropsAreGone() throws IOException {
+    options.sourceColumn = "from";
+    river("id,from,to\n7,a,b\n");
+    graph.entities.remove("7");
+    graph.put("7", "", Map.of());
+    river("id,from,to\n7,c,d\n");
+
+    assertThat(links()).containsExactly("c link d 7");
+  }
+
   private long river(String... parts) throws IOException {
     options.entities = options.links = files(parts);
     options.sourceColumn = requireNonNullElse(options.sourceColumn, "id");
