@@ -21,6 +21,11 @@ final class Driver {
   /** More would have a process that was paused stand for election before it reads its sockets. */
   private static final int MISSED_TICKS_MAX = 5;
 
+  private static final long OVERDUE_NANOS = 3 * TICK_MILLIS * 1_000_000;
+
+  /** A lane that is further behind does well to lose its leaderships. */
+  private static final long BACKLOG_NANOS_MAX = 5_000_000_000L;
+
   private final Lane lane;
   private final Host host;
   private final Post post;
@@ -41,6 +46,8 @@ final class Driver {
   private boolean heartbeatDue;
   private boolean syncing;
   private long heartbeats;
+  private long heartbeatNanos;
+  private long signOfLifeNanos;
 
   Driver(Lane lane, Host host, Wires wires) {
     this.lane = lane;
@@ -54,6 +61,9 @@ final class Driver {
     // On the beat of the shards' idle entries, and of the node's other lanes.
     heartbeats = Math.floorDiv(lane.nanos(), HEARTBEAT_MILLIS * 1_000_000);
     lane.onMultipleOf(HEARTBEAT_MILLIS, heartbeat);
+    heartbeatNanos = lane.nanos();
+    signOfLifeNanos = heartbeatNanos;
+    lane.beforeEachTurn(host.alarm().guard(this::giveSignOfLife));
   }
 
   /** How many ticks a resting member has missed. */
@@ -136,6 +146,10 @@ final class Driver {
     // Before applying, which takes longest, so that the disk and the peers work meanwhile.
     sync();
     post.flush(heartbeatDue);
+    if (heartbeatDue) {
+      heartbeatNanos = lane.nanos();
+      signOfLifeNanos = heartbeatNanos;
+    }
     heartbeatDue = false;
     turnDue = false;
     due.forEach(GroupMember::apply);
@@ -170,6 +184,19 @@ final class Driver {
     scheduleTickBetween();
     heartbeatDue = true;
     turnSoon();
+  }
+
+  /**
+   * The heartbeat waits behind all other tasks, and an election would only add to the load. Ticks
+   * must not overtake like this, or members would miss messages that are still in the queue.
+   */
+  private void giveSignOfLife() {
+    long now = lane.nanos();
+    if (now - signOfLifeNanos >= OVERDUE_NANOS && now - heartbeatNanos < BACKLOG_NANOS_MAX) {
+      signOfLifeNanos = now;
+      members.values().forEach(GroupMember::giveSignOfLife);
+      post.flush(false);
+    }
   }
 
   private void scheduleTickBetween() {

@@ -1,6 +1,8 @@
 package org.branchgraph.raft;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,6 +22,7 @@ final class TestLane implements Lane, AutoCloseable {
   private final Pace pace = new Pace(System::nanoTime);
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
+  private final List<Runnable> preludes = new CopyOnWriteArrayList<>();
   private final Consumer<Throwable> errors;
 
   TestLane(Consumer<Throwable> errors) {
@@ -49,12 +52,18 @@ final class TestLane implements Lane, AutoCloseable {
     Runnable guarded =
         () -> {
           try {
+            preludes.forEach(Runnable::run);
             task.run();
           } catch (RuntimeException | Error e) {
             errors.accept(e);
           }
         };
     thread.schedule(guarded, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void beforeEachTurn(Runnable task) {
+    preludes.add(task);
   }
 
   @Override

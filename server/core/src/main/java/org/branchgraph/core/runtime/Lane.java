@@ -25,6 +25,12 @@ public interface Lane extends Executor {
     schedule(millis - Math.floorMod(Math.floorDiv(nanos(), 1_000_000), millis), task);
   }
 
+  /**
+   * Runs the task before each batch of tasks, however many are waiting. It must be very cheap. Call
+   * it on the lane.
+   */
+  void beforeEachTurn(Runnable task);
+
   /** Monotonic time, comparable among the lanes of one node. */
   long nanos();
 

@@ -6,6 +6,8 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -38,6 +40,7 @@ final class ThreadLane implements Lane {
 
   private final Queue<Runnable> arrivals = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Runnable> ready = new ArrayDeque<>();
+  private final List<Runnable> preludes = new ArrayList<>();
   private final Timers timers = new Timers();
   private final FailingJobs failingJobs = new FailingJobs();
   private final Pace pace = new Pace(System::nanoTime);
@@ -113,6 +116,11 @@ final class ThreadLane implements Lane {
   public void onMultipleOf(long millis, Runnable task) {
     long now = nanos();
     timers.add(now, Math.floorMod(-Math.ceilDiv(now, Timers.TICK_NANOS), millis), task);
+  }
+
+  @Override
+  public void beforeEachTurn(Runnable task) {
+    preludes.add(task);
   }
 
   @Override
@@ -213,6 +221,7 @@ final class ThreadLane implements Lane {
     for (int count = arrivals.size(); count > 0; count--) {
       ready.add(arrivals.remove());
     }
+    preludes.forEach(Runnable::run);
     long start = nanos();
     timers.moveDue(start, ready);
     for (Runnable task = ready.poll(); task != null; task = ready.poll()) {

@@ -269,8 +269,12 @@ public final class Leader implements Role {
         });
     if (heartbeat) {
       catchUpDue = true;
-      others.forEach(this::sendHeartbeat);
+      sendHeartbeats();
     }
+  }
+
+  public void sendHeartbeats() {
+    others.forEach(this::sendHeartbeat);
   }
 
   void flush() {

@@ -35,6 +35,7 @@ final class SimLane implements Lane {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Runnable turn = this::takeTurn;
   private final List<BooleanSupplier> checks = new ArrayList<>();
+  private final List<Runnable> preludes = new ArrayList<>();
   private boolean turnDue;
   private long busyNanos;
   private long owedNanos;
@@ -63,6 +64,11 @@ final class SimLane implements Lane {
   public <T> Promise<T> spawn(Supplier<T> body) {
     owedNanos += process.host().messageMicros() * MICROSECOND;
     return Lane.super.spawn(body);
+  }
+
+  @Override
+  public void beforeEachTurn(Runnable task) {
+    preludes.add(task);
   }
 
   @Override
@@ -134,6 +140,9 @@ final class SimLane implements Lane {
     world.nowRunning(name);
     if (LOGGING) {
       Thread.currentThread().setName(world.toString());
+    }
+    if (process.isRunning()) {
+      preludes.forEach(Runnable::run);
     }
     int count = 1 + world.random().nextInt(TASKS_PER_TURN_MAX);
     for (int i = 0; i < count && process.isRunning() && !tasks.isEmpty(); i++) {

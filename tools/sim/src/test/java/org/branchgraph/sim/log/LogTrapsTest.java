@@ -40,6 +40,35 @@ class LogTrapsTest {
   }
 
   @Test
+  void aLeaderStaysWhileItWorksThroughABacklogUnlessThatIsVast() {
+    Seeds.run(
+        8,
+        world -> {
+          Group group = new Group(world);
+          group.demandProgress(5000);
+          group.quiet = true;
+          world.sleep(1000);
+          Chain leader = group.leader();
+          group.hostOf(leader.self).setMessageMicros(20_000);
+
+          queueMessages(leader, 150);
+          for (int i = 0; i < 100; i++) {
+            world.sleep(50);
+            assertThat(group.leader()).isSameAs(leader);
+          }
+
+          queueMessages(leader, 3000);
+          world.await("a successor", 7000, () -> !leader.equals(group.leader()));
+        });
+  }
+
+  private static void queueMessages(Chain chain, int count) {
+    for (int i = 0; i < count; i++) {
+      chain.lane.execute(() -> chain.lane.start(() -> {}));
+    }
+  }
+
+  @Test
   void aReadIsNotProvedByARoundThatBeganBeforeIt() {
     Seeds.run(
         SEEDS,
