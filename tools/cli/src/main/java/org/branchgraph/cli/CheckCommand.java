@@ -34,7 +34,7 @@ final class CheckCommand implements Callable<Integer> {
       List<String> problems = new ArrayList<>(found.problems());
       for (String node : found.unreachable()) {
         problems.add(
-            "The replicas on %s were not compared: it is down, is catching up, or has just met damage"
+            "The replicas on %s were not compared: it is down, overloaded or catching up, or has just met damage"
                     .formatted(node)
                 + "; see its log, and check again once `status` is healthy");
       }
