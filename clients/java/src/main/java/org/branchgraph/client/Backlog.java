@@ -8,15 +8,24 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class Backlog {
   private static final long LATE = MILLISECONDS.toNanos(300);
-  private static final long GRACE = MILLISECONDS.toNanos(1000);
+  private static final long GRACE_MIN = MILLISECONDS.toNanos(1000);
+  private static final long GRACE_MAX = MILLISECONDS.toNanos(5000);
+
+  /** A new leader is cold, and takes seconds over calls that still have time. */
+  private final long grace;
+
+  /** A queue that is this long gets only the least grace: its calls would soon run out of time. */
+  private final long tooLate;
 
   private volatile boolean standing;
   private boolean late;
   private long lateSince;
   private long stoodAt;
 
-  Backlog(long now) {
-    stoodAt = now - GRACE;
+  Backlog(long now, long timeoutNanos) {
+    grace = Math.max(GRACE_MIN, Math.min(timeoutNanos / 2, GRACE_MAX));
+    tooLate = grace / 4;
+    stoodAt = now - GRACE_MIN;
   }
 
   boolean isStanding() {
@@ -29,8 +38,9 @@ final class Backlog {
       lateSince = now;
     }
     late = shortestWait > LATE;
+    long allowed = shortestWait > tooLate ? GRACE_MIN : grace;
     // A queue that stood a moment ago has only been cut short by refusals, and gets no new grace.
-    standing = late && (now - lateSince >= GRACE || now - stoodAt < GRACE);
+    standing = late && (now - lateSince >= allowed || now - stoodAt < GRACE_MIN);
     if (standing) {
       stoodAt = now;
     }

@@ -65,7 +65,7 @@ final class Session extends ClientCall.Listener<Answers> {
   private final ClientCall<Requests, Answers> stream;
   private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
-  private final Backlog backlog = new Backlog(System.nanoTime());
+  private final Backlog backlog;
   private final AtomicInteger calls = new AtomicInteger();
   private final Map<Long, Call> awaited = new HashMap<>();
   private final CompletableFuture<Boolean> greeting = new CompletableFuture<>();
@@ -90,6 +90,7 @@ final class Session extends ClientCall.Listener<Answers> {
   Session(Node node, Loop loop) {
     this.node = node;
     this.loop = loop;
+    backlog = new Backlog(System.nanoTime(), node.timeoutNanos());
     var method = TransactionsGrpc.getSessionMethod();
     var decoding = method.toBuilder(method.getRequestMarshaller(), new AnswerDecoder()).build();
     // A call ends with the context that it is made in, and all callers share this one.

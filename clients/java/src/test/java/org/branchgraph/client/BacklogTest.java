@@ -1,11 +1,12 @@
 package org.branchgraph.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
-  private final Backlog backlog = new Backlog(0);
+  private Backlog backlog = new Backlog(0, SECONDS.toNanos(2));
 
   @Test
   void aPileThatDrainsIsNoBacklog() {
@@ -23,6 +24,22 @@ class BacklogTest {
     assertThat(standsAt(6500, 400)).isTrue();
     assertThat(standsAt(6600, 5)).isFalse();
     assertThat(standsAt(9000, 400)).isFalse();
+  }
+
+  @Test
+  void aPileMayTakeHalfOfTheTimeoutToDrain() {
+    backlog = new Backlog(0, SECONDS.toNanos(10));
+    assertThat(standsAt(5000, 600)).isFalse();
+    assertThat(standsAt(7000, 900)).isFalse();
+    assertThat(standsAt(9900, 400)).isFalse();
+    assertThat(standsAt(10_000, 400)).isTrue();
+  }
+
+  @Test
+  void aQueueThatGrowsLongGetsOnlyASecond() {
+    backlog = new Backlog(0, SECONDS.toNanos(10));
+    assertThat(standsAt(5000, 600)).isFalse();
+    assertThat(standsAt(6000, 1500)).isTrue();
   }
 
   private boolean standsAt(long millis, long waitMillis) {
