@@ -396,3 +396,7 @@ In varied histories `Twins` took `deleted or collected` for the twin's `deleted`
 | --- | --- |
 | `BackupChainTest` | Stricter. Each restore must leave a branch in one layer, and a second random test restores backups that do not go on from each other. The plain first sync that the second reader missed is there since 17f1597f. |
 | `RestoredPastTest.tagBelowAForkPointStopsNoRestore` | Joined with `tagBelowAForkPointOutlastsALaterBackupOfMain`, which makes its demand too. |
+
+## The Java client's backlog
+
+`BacklogTest`'s two earlier cases now give `Backlog` a timeout of 2 s, since its grace [depends on that](bug-refusals-after-a-kill.md). Their times and assertions are the same.
