@@ -1,13 +1,14 @@
-# Four more ways in which a history differed from its twin
+# More ways in which a history differed from its twin
 
 **Found by** `MergeTwinsTest`, on 4 of 2,600 fresh histories with a partner. Each had its own cause.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A `(bases differ)` conflict on garbage that nobody could see | A fork's mirror keeps all remains, and the fork pruned them. A branch that merged the fork later lacked what the base's copy had | A fork keeps the remains of what it had by its last sync | `CopiedBasesTest.garbageThatOnly…` |
-| A user's deletion was `deleted or collected` after a restore | The base was taken for a forgotten stamp of one of the side's layers, though the side had left that layer before it | Only a layer that the side reads beyond the base counts | `CopiedBasesTest.deletionIsNotDoubted…` |
+| A user's deletion was `deleted or collected` after a restore | The base was taken for a forgotten stamp of one of the side's layers, though the side had left that layer before it | Only a layer that the side reads beyond the base counts | `CopiedBasesTest.deletionIsNotDoubtedForAStamp…` |
 | A merge was refused after a restore | A replaced mirror comes back as a deleted branch. The janitor did not see that a newer mirror continues it, and released its pins | It looks at all copies | `CopiedBasesTest.replacedMirror…` |
 | A `(bases differ)` conflict on a live link | A second sweep of an id writes plain tombstones over the first one's remains. These counted as a commit, which made a second base | A tombstone with the stamp of its header's remains is no commit, in the search for bases and in pruning. A sweep no longer writes over a user's tombstone | `SweepsAreNoCommitsTest` |
+| On a later run, a user's deletion was `deleted or collected` | One forgotten layer under a base cast doubt on every absence | A tombstone is doubted only if that layer has the entity. Where no record is left the doubt stays, since the base may have merged the entity from a later forgotten stamp | `CopiedBasesTest.deletionIsNotDoubtedForAForgotten…` |
 
 **Cost.** A fork that is synced keeps its garbage's remains until it is deleted, as its mirror does.
 

@@ -47,8 +47,10 @@ final class Absences {
    * @param recordedAfter each later sweep still has its remains, or its {@link Condemned#SWEPT}
    *     record
    * @param copied whether a sync or backup of an earlier format has blurred its stamps
+   * @param forgotten the parts of the bases for which pruning may have spared no remains
    */
-  record Trust(boolean exact, boolean upgraded, long recordedAfter, boolean copied) {
+  record Trust(
+      boolean exact, boolean upgraded, long recordedAfter, boolean copied, List<View> forgotten) {
     static Trust of(CatalogView catalog, View side, List<View> bases, long now) {
       Descents descents = new Descents(catalog);
       List<Branch> branches =
@@ -60,21 +62,25 @@ final class Absences {
               .reduce(0, Math::max);
       boolean upgraded =
           bases.stream().anyMatch(base -> !base.layers().isEmpty() && base.stamp() < upgradedAt);
-      boolean forgotten =
+      List<View> forgotten =
           bases.stream()
               .flatMap(base -> base.layers().stream())
-              .anyMatch(layer -> isForgotten(catalog, side, layer));
+              .filter(layer -> isForgotten(catalog, side, layer))
+              .map(layer -> Snapshots.view(catalog, Snapshots.of(layer.id(), layer.stamp())))
+              .toList();
       return new Trust(
-          !upgraded && !forgotten,
+          !upgraded && forgotten.isEmpty(),
           upgraded,
           Math.max(
-              upgradedAt - catalog.retention(), forgotten ? prunedUntil(catalog, branches) : 0),
+              upgradedAt - catalog.retention(),
+              forgotten.isEmpty() ? 0 : prunedUntil(catalog, branches)),
           upgraded
               && branches.stream()
                   .anyMatch(
                       branch ->
                           Descents.isCopied(branch)
-                              || descents.of(branch).getMergesUnknownUntil() != 0));
+                              || descents.of(branch).getMergesUnknownUntil() != 0),
+          forgotten);
     }
 
     /**
@@ -103,16 +109,16 @@ final class Absences {
   private final Side uncollected;
   private final Side stored;
   private final Side base;
-
+  private final List<Side> forgotten;
   private final Trust trust;
   private boolean filled;
 
   /** The side comes twice: without collection, and as it is stored. */
-  Absences(Side uncollected, Side stored, Side base, Trust trust) {
+  Absences(Side uncollected, Side stored, Side base, List<Side> forgotten, Trust trust) {
     this.uncollected = uncollected;
     this.stored = stored;
     this.base = base;
-
+    this.forgotten = forgotten;
     this.trust = trust;
   }
 
@@ -149,7 +155,19 @@ final class Absences {
 
   /** Of entities that the side lacks, those that either a user or the collector has removed. */
   Set<String> unexplainedEntities(List<String> ids) {
-    return trust.exact() ? Set.of() : withCause(Cause.UNKNOWN, ids);
+    if (trust.exact()) {
+      return Set.of();
+    } else if (trust.upgraded()) {
+      return withCause(Cause.UNKNOWN, ids);
+    }
+    // A tombstone is a user's, unless a forgotten snapshot had the entity. With no record at all,
+    // the
+    // base may have merged the entity from another such snapshot.
+    List<ByteString> headers = Lists.transform(ids, Keys::header);
+    Set<ByteString> deleted = new HashSet<>(stored.newest(headers).keySet());
+    forgotten.forEach(each -> deleted.removeAll(each.newest(headers).keySet()));
+    return withCause(
+        Cause.UNKNOWN, ids.stream().filter(id -> !deleted.contains(Keys.header(id))).toList());
   }
 
   /** Likewise of links. An old merge left no trace of one that its source had collected. */

@@ -54,8 +54,8 @@ final class Conflicts {
   }
 
   /** The same of the target, while the source has changed the entity or its links. */
-  void unexplainedInTarget(String id, String inSource) {
-    add("entity", id, "", List.of("exists", inSource, UNEXPLAINED));
+  void unexplainedInTarget(String id, String inSource, boolean basesDiffer) {
+    add("entity", id, "", List.of(basesDiffer ? UNCLEAR : "exists", inSource, UNEXPLAINED));
   }
 
   /** Each side reaches the entity, but only by links that the other has removed. */

@@ -319,7 +319,12 @@ final class Merge {
   private Absences absences(Side side, Supplier<View> view, List<View> bases) {
     Absences.Trust trust =
         Absences.Trust.of(gateway.catalog().view(), view.get(), bases, gateway.clock().now());
-    return new Absences(side, stored(view), side(bases::getFirst), trust);
+    return new Absences(
+        side,
+        stored(view),
+        side(bases::getFirst),
+        trust.forgotten().stream().map(each -> stored(() -> each)).toList(),
+        trust);
   }
 
   private void settleCuts(Sides sides, View base, Edits edits, Outcome outcome) {

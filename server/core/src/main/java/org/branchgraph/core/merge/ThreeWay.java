@@ -98,7 +98,7 @@ final class ThreeWay {
       String id = change.getId();
       Verdict verdict = verdicts.getOrDefault(id, Verdict.UNDISPUTED);
       if (verdict.unexplained() && change.hasAfter()) {
-        reportUnexplainedInTarget(id, verdict);
+        reportUnexplainedInTarget(id, verdict, Bases.differ(change.getBefore()));
       } else if (verdict.unexplained()) {
         conflicts.unexplained(id);
       } else if (verdict.isConflict()) {
@@ -247,7 +247,7 @@ final class ThreeWay {
       }
       if (first && (verdict.fate() == Fate.ABSENT || verdict.fate() == Fate.REVIVED)) {
         if (verdict.unexplained()) {
-          reportUnexplainedInTarget(id, verdict);
+          reportUnexplainedInTarget(id, verdict, false);
         } else {
           conflicts.entity(id, false, "linked", false);
         }
@@ -256,8 +256,8 @@ final class ThreeWay {
     return met;
   }
 
-  private void reportUnexplainedInTarget(String id, Verdict verdict) {
-    conflicts.unexplainedInTarget(id, verdict.changed() ? "changed" : "linked");
+  private void reportUnexplainedInTarget(String id, Verdict verdict, boolean basesDiffer) {
+    conflicts.unexplainedInTarget(id, verdict.changed() ? "changed" : "linked", basesDiffer);
     if (verdict.fate() == Fate.REVIVED) {
       memory.take(id);
       perhapsCollected.add(id);

@@ -90,6 +90,28 @@ class CopiedBasesTest {
   }
 
   @Test
+  void deletionIsNotDoubtedForAForgottenStampThatLackedTheEntity() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "gauge", 1);
+          home.site.forgetPartners();
+          home.age();
+          lab.sync("study", home, "lab");
+          home.fork("lab/study", "review");
+          home.merge("lab/study", "main");
+          home.site.tag("main", "keeps-the-tombstone", 0);
+          home.set("main", "gauge", 0);
+          home.age();
+
+          home.merge("main", "review");
+        });
+  }
+
+  @Test
   void replacedMirrorStaysABaseAfterARestore() {
     play(
         1,
