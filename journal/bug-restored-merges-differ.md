@@ -19,5 +19,7 @@ The test allows these. It once allowed the heir a conflict fewer too, where the 
 
 **Garbage that a study merged.** One of 1,000 fresh seeds had a `type` conflict in the original alone. The study had merged a collected entity's remains from its mirror, the original had pruned them from the base, and then used the id again.
 `garbageThatAStudyMergedFromAMirrorConflictsWithNoNewEntity` stages that. It failed before syncs carried bases and pruning spared more for partners, and passes since. I did not find out which of the two cured it.
+**It is still open where the study merged a scenario**, as seed 840028 showed, one of another 1,000. The base is then read from the original's own layers, which lack the remains, so both sides seem to have made the id.
+That is a conflict too many, and loses nothing. `garbageThatAStudyMergedFromAScenario…` is marked as expected to fail.
 
 **Tests.** `RoundTripTest` and `RestoredMergesTest`.

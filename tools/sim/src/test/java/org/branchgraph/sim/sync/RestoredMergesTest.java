@@ -10,6 +10,7 @@ import org.branchgraph.api.MergeConflict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges whose bases or remains a backup does not get from the catalog's pins. */
 class RestoredMergesTest {
@@ -168,6 +169,16 @@ class RestoredMergesTest {
 
   @Test
   void garbageThatAStudyMergedFromAMirrorConflictsWithNoNewEntity() {
+    useIdAgainAfterAStudyMerged("main");
+  }
+
+  @Test
+  @ExpectedToFail("the base is read from the scenario itself, below which the remains are pruned")
+  void garbageThatAStudyMergedFromAScenarioConflictsWithNoNewEntity() {
+    useIdAgainAfterAStudyMerged("wet");
+  }
+
+  private static void useIdAgainAfterAStudyMerged(String branch) {
     play(
         1,
         home -> {
@@ -180,8 +191,15 @@ class RestoredMergesTest {
             site.world.sleep(1000);
             site.client.collect(false);
           }
-          home.sync("main", lab, "basin");
-          lab.merge("basin/main", "study");
+          if (!branch.equals("main")) {
+            home.fork("main", branch);
+            home.set(branch, "r0", 7);
+          }
+          home.sync(branch, lab, "basin");
+          lab.merge("basin/" + branch, "study");
+          if (!branch.equals("main")) {
+            home.merge(branch, "main");
+          }
           home.age();
           site.branch("main")
               .write(
