@@ -1,14 +1,13 @@
-# A node over half full could not refill beside its set-aside data
+# A node over half full cannot refill beside its set-aside data
 
-**Found by** a model, reading the code. I then showed it on real processes: a node with 470 MiB on a disk of 900 MiB lost its `CURRENT`, and two minutes later three shards still had no room.
+**Still open. Found by** a model, reading the code. I then showed it on real processes: a node with 470 MiB on a disk of 900 MiB lost its `CURRENT`, and two minutes later three shards still had no room.
 
-**Cause.** Only an operator deleted `set-aside-*`, since nothing said whether it held a last copy.
+**Cause.** Only an operator deletes `set-aside-*`, since nothing says whether it holds a last copy.
 
-**Fix.** The data carries a note of its cluster and of that cluster's count of revivals. While both are unchanged, a majority of a group holds all that any member has acknowledged.
-So the node deletes such data when its disk is full or a copy has found no room, provided that a survey shows a leader and a majority in every group. The same case was healthy after 37 s.
+**Tried, and taken out** (acbc21ae). The data carried a note of its cluster and of that cluster's count of revivals. A node that lacked room deleted it if both were unchanged and every group had a leader and a majority. The case was then healthy after 37 s.
 
-It asks that of every group, and not only of its own, since the folder may be from an earlier time. Data without the note, such as an earlier release's, is left alone: that can be another cluster's only copy.
+I had reasoned that a majority then holds all that any member acknowledged. Another model showed that this fails after a return to a cold copy, which changes neither figure: all three nodes deleted the last copy of 20 commits. That is worse than the stall.
 
-**Cost.** One small file in the data folder. Damaged files may be gone before anybody has looked at them; the reason stays.
+**What a fix needs.** Evidence for each group that the live log contains the old one's last committed entry. The old log may be what is damaged, and terms and indexes repeat after a cold copy, so they are not enough.
 
-**Test.** `CopiesWithoutRoomTest.distrustedDataMakesWayForTheRefill` and `…StaysWhileThereIsRoomOrAShardLacksItsMajority`, `RevivalOfShardsTest.distrustedDataFromBeforeARevivalNeverMakesWay`, and `SetAsideFoldersTest`.
+**Test.** `CopiesWithoutRoomTest.distrustedDataMakesWayForTheRefill`, marked as expected to fail.

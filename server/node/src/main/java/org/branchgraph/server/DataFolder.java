@@ -50,7 +50,7 @@ import org.branchgraph.storage.RocksStore;
  * data/only-copy    present while it has the only replica of some group, which no peer could refill
  * data/history      the cluster and its count of revivals, for {@link SetAsideFolders}
  * scratch/          present while the node warms up; nothing in it matters
- * set-aside-*       data that was distrusted or that a revival left behind, and why
+ * set-aside-*       data that was distrusted or that a revival left behind; only an operator deletes it
  * </pre>
  */
 final class DataFolder implements AutoCloseable {
@@ -217,7 +217,7 @@ final class DataFolder implements AutoCloseable {
     delete(damagedStores());
   }
 
-  static void delete(Path folder) throws IOException {
+  private static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -12,10 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.branchgraph.core.cluster.SetAside;
 import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.storage.RocksStore;
@@ -55,38 +53,7 @@ record SetAsideFolders(DataFolder folder, RocksStore store) implements SetAside 
     }
   }
 
-  @Override
-  public boolean holdsDataOf(History history) {
-    return !foldersOf(history).isEmpty();
-  }
-
-  /** The reason stays. The note goes last, so that the work is finished after a crash. */
-  @Override
-  public void eraseDataOf(History history) {
-    for (Path old : foldersOf(history)) {
-      try (Stream<Path> files = Files.list(old)) {
-        for (Path part : files.filter(Files::isDirectory).toList()) {
-          DataFolder.delete(part);
-        }
-        Files.delete(old.resolve(HISTORY));
-      } catch (IOException e) {
-        // An operator may be deleting it too.
-        if (Files.exists(old)) {
-          throw new IOError(e);
-        }
-      }
-    }
-  }
-
-  private List<Path> foldersOf(History history) {
-    try {
-      return folder.setAside().stream().filter(old -> history.equals(historyIn(old))).toList();
-    } catch (IOException e) {
-      throw new IOError(e);
-    }
-  }
-
-  /** Null if it cannot be read, which leaves the data alone. */
+  /** Null if it cannot be read. */
   private static @Nullable History historyIn(Path data) {
     try {
       Matcher note = NOTE.matcher(new String(Files.readAllBytes(data.resolve(HISTORY)), UTF_8));

@@ -3,7 +3,6 @@ package org.branchgraph.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.branchgraph.core.cluster.SetAside;
 import org.branchgraph.core.cluster.SetAside.History;
@@ -21,44 +20,18 @@ class SetAsideFoldersTest {
   @TempDir Path dir;
 
   @Test
-  void erasesOnlyTheDataOfTheSameHistoryAndLeavesTheReason() throws IOException {
-    try (DataFolder folder = DataFolder.open(dir, ADDRESS);
-        RocksStore store = open(folder.store())) {
-      new SetAsideFolders(folder, store).note(HISTORY);
-      folder.distrust("bad checksum");
-    }
-    try (DataFolder folder = DataFolder.open(dir, ADDRESS);
-        RocksStore store = open(folder.store())) {
-      SetAside aside = new SetAsideFolders(folder, store);
-      Path old = folder.setAside().getFirst();
-      assertThat(aside.history()).isNull();
-
-      aside.eraseDataOf(new History(8, 1));
-      aside.eraseDataOf(new History(-7, 2));
-      assertThat(aside.holdsDataOf(HISTORY)).isTrue();
-      assertThat(old.resolve("store")).isNotEmptyDirectory();
-
-      aside.eraseDataOf(HISTORY);
-      assertThat(aside.holdsDataOf(HISTORY)).isFalse();
-      assertThat(old.resolve("store")).doesNotExist();
-      assertThat(old.resolve("log")).doesNotExist();
-      assertThat(Files.readString(old.resolve("distrusted"))).contains("bad checksum");
-    }
-  }
-
-  @Test
-  void aKeptStoreHasWhatWasNotFlushedAndIsNeverErased() throws IOException {
+  void aKeptStoreHasWhatWasNotFlushed() throws IOException {
     try (DataFolder folder = DataFolder.open(dir, ADDRESS);
         RocksStore store = open(folder.store())) {
       SetAside aside = new SetAsideFolders(folder, store);
       aside.note(HISTORY);
+      assertThat(new SetAsideFolders(folder, store).history()).isEqualTo(HISTORY);
       Batch batch = new Batch();
       batch.put(Column.GRAPH, KEY, KEY);
       batch.put(Column.CONTENT, KEY, KEY);
       store.write(batch);
 
       aside.keepStore("revived");
-      aside.eraseDataOf(HISTORY);
 
       try (RocksStore kept = open(folder.setAside().getFirst().resolve("store"))) {
         assertThat(kept.get(Column.GRAPH, KEY)).isEqualTo(KEY);

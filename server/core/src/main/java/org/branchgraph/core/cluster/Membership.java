@@ -177,7 +177,6 @@ public final class Membership {
     timeKeeper.start(hosting::start);
     movers.forEach(Mover::start);
     waits.start();
-    new Clearance(parts, survey).start();
     joined = true;
     LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
   }

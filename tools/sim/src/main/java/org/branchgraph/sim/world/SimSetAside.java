@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimSetAside implements SetAside {
   private final SimStore store;
   private final List<Store> kept = new ArrayList<>();
-  private final List<History> distrusted = new ArrayList<>();
+  private boolean distrusted;
   private @Nullable History history;
 
   SimSetAside(SimStore store) {
@@ -20,10 +20,7 @@ public final class SimSetAside implements SetAside {
   /** Takes over all that the disk held before its data was distrusted. */
   void inherit(SimSetAside before) {
     kept.addAll(before.kept);
-    distrusted.addAll(before.distrusted);
-    if (before.history != null) {
-      distrusted.add(before.history);
-    }
+    distrusted = true;
   }
 
   public List<Store> keptStores() {
@@ -31,7 +28,7 @@ public final class SimSetAside implements SetAside {
   }
 
   public boolean holdsDistrustedData() {
-    return !distrusted.isEmpty();
+    return distrusted;
   }
 
   @Override
@@ -47,15 +44,5 @@ public final class SimSetAside implements SetAside {
   @Override
   public void keepStore(String reason) {
     kept.add(store.copy());
-  }
-
-  @Override
-  public boolean holdsDataOf(History wanted) {
-    return distrusted.contains(wanted);
-  }
-
-  @Override
-  public void eraseDataOf(History wanted) {
-    distrusted.removeIf(wanted::equals);
   }
 }

@@ -205,7 +205,11 @@ class RevivalTest {
 
   @Test
   void readAfterTheSweepIsRefusedAndTheIdsMayBeUsedAgain() {
-    assertIdsMayBeUsedAgain(SimBranch::weak);
+    assertIdsMayBeUsedAgain(
+        main -> {
+          main.write(later -> later.set("root", Map.of("after", "the sweep")));
+          return main.weak();
+        });
     assertIdsMayBeUsedAgain(SimBranch::strong);
   }
 
@@ -215,7 +219,6 @@ class RevivalTest {
           SimTransaction tx = scene.main.weak();
           sweepChain(scene, () -> present(tx, "root"));
           assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.EXPIRED);
-          scene.main.write(later -> later.set("root", Map.of("after", "the sweep")));
           SimTransaction again = begin.apply(scene.main);
           assertThat(again.get("a")).isNull();
           assertThat(again.linksTo("hub")).extracting(Link::getSource).containsExactly("root");

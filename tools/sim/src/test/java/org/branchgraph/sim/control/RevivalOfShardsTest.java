@@ -325,21 +325,49 @@ class RevivalOfShardsTest {
   }
 
   @Test
-  void distrustedDataFromBeforeARevivalNeverMakesWay() {
+  @ExpectedToFail("the child of a split that the revived catalog lacks keeps its parent's range")
+  void lostNodesWithASplitThatTheSurvivorMissedGetTheShardBack() {
     Seeds.run(
-        2,
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
+          List<SimNode> lost = cluster.nodes().subList(1, 3);
+          Checks.create(cluster.client().branch("main"), "e", 200);
+          world.sleep(3000);
+          cluster.node(0).crash();
+          world.sleep(5000);
+          var split = SplitRequest.newBuilder().setShard(1);
+          cluster.client().call(ClusterGrpc.getSplitShardMethod(), split.build());
+          world.sleep(5000);
+          lost.forEach(SimNode::crash);
+          cluster.node(0).start();
+          world.sleep(15_000);
+          revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
+          world.sleep(15_000);
+
+          lost.forEach(SimNode::start);
+
+          Checks.awaitSettled(cluster, status -> true);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("two revivals from one catalog reach the same count, and the same terms")
+  void aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside() {
+    Seeds.run(
+        1,
         world -> {
           SimCluster cluster = revivedOnFirstNode(world);
-          SimNode node = cluster.node(1);
-          node.host().distrust();
-          node.host().folder().setUsableBytes(10);
-          node.start();
-          startEmpty(cluster.node(2));
+          SimNode first = cluster.node(0);
+          first.crash();
+          cluster.node(1).start();
+          world.sleep(15_000);
+          revive(cluster, new SimNode[] {cluster.node(1)}, List.of(first, cluster.node(2)), true);
+          world.sleep(15_000);
 
-          world.sleep(60_000);
+          first.start();
 
-          assertThat(cluster.status().getProblemsList()).anyMatch(each -> each.contains("no room"));
-          assertThat(node.host().setAside().holdsDistrustedData()).isTrue();
+          world.await("the copy", 60_000, () -> !first.host().setAside().keptStores().isEmpty());
         });
   }
 
