@@ -20,3 +20,8 @@ for as long as any older fork, tag or study exists. The mirror would instead hav
 
 **What the twins still excuse.** The twin has a conflict more where garbage that no other branch ever saw links to an entity that the other side has deleted, or differs between two bases. That garbage has been pruned, and keeping it would
 keep nearly all. About one merge in 10,000 is left out for that. Plain histories do not excuse the second kind, and one of them failed for it.
+
+**Not fixed.** In one varied history the collecting cluster had the conflict more. `main` used an id again, and of two bases only one had the new entity. In the twin both had the old one, with the same values. By its steps the old one was garbage that
+had been pruned, so this is the usual conflict between bases that differ. I did not look at its records, and no test is marked.
+
+**Runs.** After the first four fixes, 6,300 fresh histories ran on five successive builds, and three failed: the plain one above, the fifth row, and this one. Only the last 1,200 ran on the last build. None merged to another graph.
