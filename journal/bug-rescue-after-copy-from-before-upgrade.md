@@ -7,6 +7,8 @@
 **Fix.** At home, a copy of an own snapshot also counts as lost if it lies in a pause, or after the last plan, and no pin or record vouches for it.
 
 **Cost.** A study of a partner that 0.2.0 had forgotten can be taken for lost. It then merges from the branch's own snapshot, and is refused once that is past retention.
-The partner is not told of such a range, so there a merge of the mirror into the rescue is not refused. That is by reading, and has no test.
 
-**Test.** `AfterRecoveryTest.commitsThatACopyFromBeforeTheUpgradeLacksComeHome`.
+**Still open.** The partner is not told of such a range, so there a merge of the mirror into the rescue fork silently undoes a rescued edit of a prop. A rescued entity gives a conflict. The source cannot call the range certain, since 0.2.0 may have synced in it without any loss.
+A take-over could carry the range of the very mirror that it replaces. That was not tried.
+
+**Test.** `AfterRecoveryTest.commitsThatACopyFromBeforeTheUpgradeLacksComeHome`. `…AreNotMergedAwayOnThePartner` is marked as expected to fail.

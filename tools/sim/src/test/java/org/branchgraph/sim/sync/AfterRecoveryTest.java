@@ -2,6 +2,7 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a partner has of a source that was restored or put back, and what it made of that. */
 class AfterRecoveryTest {
@@ -268,6 +270,33 @@ class AfterRecoveryTest {
           sync(pair.target, home, "rescue", false);
           new Merges(home).merge("origin/rescue", "main");
           assertThat(home.graph("main")).isEqualTo(pair.target.graph("rescue"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("earlier releases kept no record of syncs, so the source can name no lost range")
+  void commitsThatACopyFromBeforeTheUpgradeLacksAreNotMergedAwayOnThePartner() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.branch("main").write(tx -> tx.set("r0", Map.of("flow", 77)));
+          pair.sync(0, "main");
+          putBack.run();
+          long upgradedAt = home.branch("main").latestStamp();
+          home.changeCatalog(update -> Figure.REMAINS_SINCE.set(update, upgradedAt));
+          pair.target.branch("origin/main").fork("rescue");
+          home.populate("main", "new", 1);
+          sync(home, pair.target, "main", true);
+
+          var refusal =
+              catchThrowable(() -> new Merges(pair.target).merge("origin/main", "rescue"));
+
+          assertThat(pair.target.branch("rescue").strong().number("r0", "flow")).isEqualTo(77);
+          assertThat(refusal).hasMessageContaining("own cluster first");
         });
   }
 
