@@ -400,3 +400,7 @@ In varied histories `Twins` took `deleted or collected` for the twin's `deleted`
 ## The Java client's backlog
 
 `BacklogTest`'s two earlier cases now give `Backlog` a timeout of 2 s, since its grace [depends on that](bug-refusals-after-a-kill.md). Their times and assertions are the same.
+
+## Second reading
+
+A model that had not written these changes read them. `BacklogTest` and `TransportTest` are as strict as before, `RoundTripTest` and `Twins` are stricter, and `CorrectionTest` expects another value just as exactly.

@@ -31,3 +31,11 @@ Both were traced later, on other seeds.
   seeds 1 to 150 pass, of which five failed before. That is applied now, and `SimLaneTest` checks it. Seeds 1 to 1,000 pass, and so do 24 from 1067000. A split vote stays possible, as in any Raft, and costs a second try.
 - **`StewardTest`**, 1 of 112 seeds from 1068000 (1068083). The other nodes' lanes were all over half busy, so none had room for half of the shard, and the steward rightly split nothing. The test assumed such room.
   It now keeps its clients off one node, and reads the leaders from one `status`. 200 seeds from 1068000 pass.
+
+## On 9063d0c2
+
+| Test | Seeds | Result |
+| --- | --- | --- |
+| `CampaignTest.promisesHoldUnderFaults` | 3,000 from 2100000 | None failed |
+| Twin histories | 6,300 | No graph differed. Three differed in a conflict |
+| `RoundTripTest` | 1,000 | One had [a conflict too many](bug-restored-merges-differ.md) |

@@ -95,12 +95,16 @@ class DataFormatTest {
     return branch.run(STRONG, tx -> tx.scan(null).filter(Entity::kept).map(Entity::id).toList());
   }
 
+  private static boolean isFrom3On(String format) {
+    return format.compareTo("3") >= 0;
+  }
+
   private static Map<String, String> digests(Database db) {
     return db.branches().stream().collect(toMap(Branch::name, b -> b.digest().digest()));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3"})
+  @ValueSource(strings = {"1", "2", "3", "4"})
   void anOlderBackupRestoresWhole(String format) throws IOException {
     unpack(format);
     Path fresh = dir.resolve("fresh");
@@ -108,21 +112,21 @@ class DataFormatTest {
     cluster = LocalCluster.open(fresh);
     Cli.json("restore", dir.resolve("backup"), "--config", cluster.clientConfig());
     try (Database db = cluster.connect()) {
-      assertThat(digests(db)).isEqualTo(format.equals("3") ? DIGESTS_OF_3 : DIGESTS);
+      assertThat(digests(db)).isEqualTo(isFrom3On(format) ? DIGESTS_OF_3 : DIGESTS);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1-early", "1", "2", "3"})
+  @ValueSource(strings = {"1-early", "1", "2", "3", "4"})
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();
     assertThat(dir.resolve("node-0/node.properties")).content().contains("format=4");
     Path config = cluster.clientConfig();
     try (Database db = cluster.connect()) {
-      assertThat(digests(db)).isEqualTo(format.equals("3") ? DIGESTS_OF_3 : DIGESTS);
+      assertThat(digests(db)).isEqualTo(isFrom3On(format) ? DIGESTS_OF_3 : DIGESTS);
       assertThat(Cli.json("digest", "--at", "surveyed", "--config", config).get("digest").asText())
-          .isEqualTo(format.equals("3") ? TAGGED_DIGEST_OF_3 : TAGGED_DIGEST);
+          .isEqualTo(isFrom3On(format) ? TAGGED_DIGEST_OF_3 : TAGGED_DIGEST);
       assertThat(Cli.json("check", "--config", config).get("problems")).isEmpty();
 
       Cli.json("merge", "wetter", "--into", "main", "--config", config);
