@@ -17,9 +17,7 @@ The lost nodes also erased their replicas on hearing of the revival, though no m
 A node whose replica is unwanted after a newer one applies its whole log, and links its store into `set-aside-*` before it erases anything. On real processes the late commit was in both nodes' copies.
 Setting the whole folder aside would have been simpler, but two such nodes can still be the majority of a shard that was not revived. No command reads the copy, and it takes room until an operator deletes it.
 
-A model that tested the copy found two gaps, which are open and have marked tests in `RevivalOfShardsTest`.
-Two revivals from different survivors reach the same count, so the first survivor keeps no copy; a random id for each revival would tell them apart. They also use the same terms, and that is where the simulation's checker stops the test.
-And the child of a split that the survivor missed has no row, so its log is not applied, and it keeps the revived parent from its range; it should be kept and removed with its parent.
+A model that tested the copy found two gaps, both now closed: [a second revival](bug-rival-revivals.md) and [a split that the survivor missed](bug-split-missed-by-revival.md).
 
 **Cost.** If two nodes restart together while the third is frozen, the shards serve after 30 s.
 

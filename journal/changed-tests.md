@@ -404,3 +404,8 @@ In varied histories `Twins` took `deleted or collected` for the twin's `deleted`
 ## Second reading
 
 A model that had not written these changes read them. `BacklogTest` and `TransportTest` are as strict as before, `RoundTripTest` and `Twins` are stricter, and `CorrectionTest` expects another value just as exactly.
+
+## Rival revivals
+
+Two cases of `RevivalOfShardsTest` lost their marks, and have more seeds and more demands: the given-up commits must be in the copies, and every node must end on the live history.
+The case of a second revival calls `forkHistory`, since that revival rightly uses the first one's terms again. Members are still checked against all others of their own history.

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Consumer;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.SetAside;
 import org.branchgraph.core.node.Host;
@@ -40,7 +41,8 @@ record Machinery(
       @Nullable Path tally,
       int laneCount,
       long storeBytes,
-      RaftReplication.Alarms alarms)
+      RaftReplication.Alarms alarms,
+      Consumer<String> restartEmpty)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     Lanes lanes = new Lanes(laneCount, cores);
@@ -61,7 +63,12 @@ record Machinery(
         new RaftReplication(
             new LocalFolder(folder.log(), tally, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(
-        transport, store, new SetAsideFolders(folder, store), replication, lanes, heap);
+        transport,
+        store,
+        new SetAsideFolders(folder, store, restartEmpty),
+        replication,
+        lanes,
+        heap);
   }
 
   /** Makes the node, whose peers are accepted from now on. */

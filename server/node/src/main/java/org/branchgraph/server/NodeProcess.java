@@ -122,7 +122,8 @@ public final class NodeProcess {
             notes.tallyOf(folder),
             settings.lanes(),
             settings.storeBytes(),
-            emergencies);
+            emergencies,
+            emergencies::superseded);
     store = machinery.store();
     lanes = machinery.lanes();
     node = machinery.newNode(nodeSettings);

@@ -49,7 +49,10 @@ public final class CatalogService {
   private @Nullable CatalogMachine member;
   private Promise<Done> nextLead = new Promise<>();
 
-  public CatalogService(Rpc rpc, Store store, List<String> seeds) {
+  /**
+   * @param onSuperseded is told why, if all of this node's data must go out of use
+   */
+  public CatalogService(Rpc rpc, Store store, List<String> seeds, Consumer<String> onSuperseded) {
     this.rpc = rpc;
     this.store = store;
     lane = rpc.lane();
@@ -57,7 +60,7 @@ public final class CatalogService {
     leaders = new LeaderFinder(rpc, copy, seeds);
     bulletin = new Bulletin(lane, copy);
     feed = new Feed(rpc, copy, bulletin, this);
-    successions = new Successions(rpc, store, copy, this);
+    successions = new Successions(rpc, store, copy, this, onSuperseded);
     refreshes =
         new Batcher<>(lane, asked -> askLeader(SETTLE, null, lane.deadline(REFRESH_MILLIS)));
     rpc.serve(SETTLE, (slot, question) -> requireMember().settle(question));
@@ -230,13 +233,18 @@ public final class CatalogService {
     CatalogQuestion.Builder question =
         CatalogQuestion.newBuilder()
             .setCluster(Figure.CLUSTER_ID.in(view()))
-            .setVersion(view().version());
+            .setVersion(view().version())
+            .setLineage(Lineage.of(view()));
     if (amendment != null) {
       question.setAmendment(amendment);
     }
     CatalogAnswer answer =
         rpc.detours().call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
-    adopt(answer.getDelta());
+    Delta delta = answer.getDelta();
+    if (delta.getBase() == 0) {
+      successions.requireSameLineage(node, Draft.viewOf(delta));
+    }
+    adopt(delta);
     return answer;
   }
 }

@@ -60,8 +60,7 @@ final class Feed {
     if (!isFresh(lane.nanos())) {
       throw UNAVAILABLE.because("node " + rpc.self() + " does not hear from the catalog");
     }
-    copy.requireSameCluster(question);
-    return bulletin.poll(question);
+    return copy.answer(question, () -> bulletin.poll(question));
   }
 
   void run() {

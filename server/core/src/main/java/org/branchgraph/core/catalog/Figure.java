@@ -15,7 +15,7 @@ public enum Figure {
   PURGES,
   /** How many times a partner has been forgotten. */
   PARTNERS_FORGOTTEN,
-  /** How many groups have been revived. What clients keep from before one may have been lost. */
+  /** The number of the last revival. What clients keep from before one may have been lost. */
   REVIVALS,
   /** The catalog's version up to which {@link Receipts} may be gone. */
   RECEIPTS_DISCARDED,

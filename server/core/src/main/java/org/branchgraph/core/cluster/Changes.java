@@ -70,7 +70,10 @@ public final class Changes {
 
   /** At most one move to a node may begin in an update, which does not see its own writes. */
   static void beginMove(Catalog.Update update, int group, @Nullable Member leaving, String to) {
-    Change.Builder change = Change.newBuilder().setGroup(group).setJoining(newMember(update, to));
+    Change.Builder change =
+        Change.newBuilder()
+            .setGroup(group)
+            .setJoining(newMember(update, to, Figure.REVIVALS.in(update)));
     begin(update, leaving == null ? change : change.setLeaving(leaving));
   }
 
@@ -78,11 +81,11 @@ public final class Changes {
    * Makes a new member on the survivor's node the group's only one. The lost members cannot reach
    * it, since they know only the survivor. A split goes on, as the survivor may have applied it.
    */
-  static void revive(Catalog.Update update, int id, Member survivor) {
-    long revival = Figure.REVIVALS.in(update) + 1;
+  static void revive(Catalog.Update update, int id, Member survivor, long revival) {
     Shard.Builder group =
         Groups.require(update, id).toBuilder().setRevivedFrom(survivor).setRevival(revival);
-    Groups.put(update, group.clearMembers().addMembers(newMember(update, survivor.getNode())));
+    Groups.put(
+        update, group.clearMembers().addMembers(newMember(update, survivor.getNode(), revival)));
     Figure.REVIVALS.set(update, revival);
     Change change = of(update, id);
     if (change != null && change.getChild() == 0) {
@@ -90,9 +93,11 @@ public final class Changes {
     }
   }
 
-  private static Member newMember(Catalog.Update update, String address) {
+  /** No incarnation is below the last revival's number, so none is that of a lost history. */
+  private static Member newMember(Catalog.Update update, String address, long revival) {
     NodeRow node = Roster.row(update, address);
-    int incarnation = Math.max(node.getLastIncarnation() + 1, node.getFirstIncarnation());
+    int unused = Math.max(node.getLastIncarnation() + 1, node.getFirstIncarnation());
+    int incarnation = Math.max(unused, Math.toIntExact(revival));
     Roster.put(update, node.toBuilder().setLastIncarnation(incarnation));
     return Member.newBuilder().setNode(address).setIncarnation(incarnation).build();
   }

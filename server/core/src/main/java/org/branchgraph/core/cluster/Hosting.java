@@ -217,26 +217,31 @@ final class Hosting {
 
   private void followHistory(CatalogView view) {
     History current = History.of(view);
+    long known = history == null ? 0 : history.revivals();
+    List<Tenancy> outlived =
+        tenancies.all().stream()
+            .filter(each -> open.contains(each.getGroup()) && isOutlived(view, each, known))
+            .toList();
+    if (!outlived.isEmpty()) {
+      keep(outlived);
+    }
     if (!current.equals(history)) {
-      long known = history == null ? 0 : history.revivals();
-      List<Tenancy> outlived =
-          tenancies.all().stream().filter(each -> isOutlived(view, each, known)).toList();
-      if (!outlived.isEmpty()) {
-        keep(outlived);
-      }
       setAside.note(current);
       history = current;
     }
   }
 
-  /** Whether the replica's group has been revived without it, since so many revivals. */
-  private boolean isOutlived(CatalogView view, Tenancy tenancy, long revivals) {
+  /**
+   * Whether the replica is to go because of a revival after the known one, and not because its
+   * group has done without it. A revived catalog may have missed any split or move.
+   */
+  private static boolean isOutlived(CatalogView view, Tenancy tenancy, long known) {
     Shard row = Groups.get(view, tenancy.getGroup());
-    return row != null
-        && row.getRevival() > revivals
-        && open.contains(tenancy.getGroup())
-        && !isRevivedFrom(row, tenancy)
-        && isUnwanted(view, tenancy);
+    if (!isUnwanted(view, tenancy) || (row != null && isRevivedFrom(row, tenancy))) {
+      return false;
+    }
+    return Groups.require(view, CatalogMachine.GROUP).getRevival() > known
+        || (row == null ? shardOver(view, tenancy) != null : row.getRevival() > known);
   }
 
   /** No majority holds what these hold, and with other lost members they may have gone on. */
@@ -359,14 +364,36 @@ final class Hosting {
     return to <= row.getTo();
   }
 
-  private boolean isUnwanted(CatalogView view, Tenancy tenancy) {
-    int id = tenancy.getGroup();
-    Shard group = Groups.get(view, id);
+  private static boolean isUnwanted(CatalogView view, Tenancy tenancy) {
+    Member member = tenancy.getMember();
+    Shard group = Groups.get(view, tenancy.getGroup());
     if (group != null) {
-      // The catalog lists a member until its group has committed its removal, lost or not.
-      return !Changes.running(group, Changes.of(view, id)).contains(tenancy.getMember());
+      return !isRunning(view, group, member);
     }
-    // A child of a split is here before its row is.
+    Shard parent = shardOver(view, tenancy);
+    if (parent == null) {
+      return isDropped(view, tenancy.getGroup());
+    }
+    // A child of a split is here before its row is, unless its parent went on from another replica.
+    return parent.hasRevivedFrom()
+        && !parent.getRevivedFrom().equals(member)
+        && !isRunning(view, parent, member);
+  }
+
+  /** The catalog lists a member until its group has committed its removal, lost or not. */
+  private static boolean isRunning(CatalogView view, Shard group, Member member) {
+    return Changes.running(group, Changes.of(view, group.getId())).contains(member);
+  }
+
+  /** The one that has the replica's first position. No shard takes over those of a dropped one. */
+  private static @Nullable Shard shardOver(CatalogView view, Tenancy tenancy) {
+    return view.shards().stream()
+        .filter(shard -> shard.getFrom() <= tenancy.getFrom() && tenancy.getFrom() < shard.getTo())
+        .findAny()
+        .orElse(null);
+  }
+
+  private static boolean isDropped(CatalogView view, int id) {
     return id <= Figure.LAST_SHARD_ID.in(view)
         && view.rows(Changes.TABLE, "").values().stream().noneMatch(each -> each.getChild() == id);
   }

@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.RevivedMirrors;
@@ -43,6 +44,14 @@ final class Reviver {
   private static final Method<CatalogRevival, Empty> REVIVE_CATALOG =
       new Method<>("cluster.revive-catalog", CatalogRevival.parser(), Empty.parser());
   private static final int GROUPS_AT_ONCE = 32;
+
+  /**
+   * The number of the catalog's revival leaps past those that the lost members may have given out,
+   * and at random, away from those of a revival that it has missed.
+   */
+  private static final int LEAP_MIN = 1 << 12;
+
+  private static final int LEAP_MAX = 1 << 20;
 
   /** There is no survivor if the revival names an obstacle. */
   private record Case(Census.Group group, @Nullable Member survivor, Revival revival) {}
@@ -208,7 +217,7 @@ final class Reviver {
     Census.Group group = found.group();
     if (found.survivor() != null) {
       requireUnchanged(update, group.row);
-      Changes.revive(update, group.id(), found.survivor());
+      Changes.revive(update, group.id(), found.survivor(), Figure.REVIVALS.in(update) + 1);
       LostCommits.after(update, group.row, found.revival().getKeptStamp());
     }
   }
@@ -246,8 +255,13 @@ final class Reviver {
       catalog
           .successions()
           .begin(
+              // Without a majority, the cluster's clock has not counted this node's time down.
+              Math.max(clock.now(), clock.wall()),
               update -> {
-                Changes.revive(update, CatalogMachine.GROUP, request.getSurvivor());
+                long revival =
+                    Figure.REVIVALS.in(update) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
+                Changes.revive(update, CatalogMachine.GROUP, request.getSurvivor(), revival);
+                ShardIds.skipLost(update);
                 // The lost members may have recorded syncs and backups that the survivor never
                 // heard of.
                 LostCommits.noteSent(update, clock.now());

@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.runtime.Stamps;
@@ -13,6 +14,9 @@ import org.branchgraph.core.store.KeyRange;
  * used again once no shard has them.
  */
 final class ShardIds {
+  /** More splits than a catalog's survivor is likely to have missed. */
+  private static final int SKIPPED = 1000;
+
   private final BitSet issuers = new BitSet();
   private final long end;
   private int last;
@@ -26,6 +30,11 @@ final class ShardIds {
     view.rows(Changes.TABLE, "")
         .values()
         .forEach(change -> issuers.set(Stamps.issuerOf(change.getChild())));
+  }
+
+  /** Passes over those that the lost members of a revived catalog may have dealt out. */
+  static void skipLost(Catalog.Update update) {
+    Figure.LAST_SHARD_ID.set(update, Figure.LAST_SHARD_ID.in(update) + SKIPPED);
   }
 
   /** 0 if the cluster has as many shards as it can have. */

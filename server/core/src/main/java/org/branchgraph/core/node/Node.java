@@ -55,7 +55,8 @@ public final class Node {
     control = host.lanes().getFirst();
     exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
-    catalog = new CatalogService(rpc, host.store(), settings.seeds());
+    catalog =
+        new CatalogService(rpc, host.store(), settings.seeds(), host.setAside()::keepAllAndRestart);
     clock = new ClusterClock(control, host.wallMicros());
     membership =
         new Membership(

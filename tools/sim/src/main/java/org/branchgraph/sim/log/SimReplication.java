@@ -53,6 +53,7 @@ public final class SimReplication {
   private final World world;
   private final Map<Integer, Map<String, WatchedMember>> members = new LinkedHashMap<>();
   private final Map<Integer, GroupHistory> histories = new HashMap<>();
+  private final Map<Identity, GroupHistory> historiesJoined = new HashMap<>();
   private final Map<Identity, SimFolder> homes = new HashMap<>();
   private final Map<Integer, Long> nextUsurpation = new HashMap<>();
   private final Set<Seat> held = new HashSet<>();
@@ -77,7 +78,10 @@ public final class SimReplication {
         check(
             homes.computeIfAbsent(new Identity(group, self), unused -> folder) == folder,
             "a member of group " + group + " that lost its log returns under a new incarnation");
-        GroupHistory history = histories.computeIfAbsent(group, GroupHistory::new);
+        GroupHistory history =
+            historiesJoined.computeIfAbsent(
+                new Identity(group, self),
+                unused -> histories.computeIfAbsent(group, GroupHistory::new));
         RaftLog log = replication.open(group, self, lane, new WatchedMachine(machine, history));
         WatchedMember member = new WatchedMember(group, self, process, lane, log, history);
         members.computeIfAbsent(group, unused -> new LinkedHashMap<>()).put(self.getNode(), member);
@@ -176,6 +180,15 @@ public final class SimReplication {
 
   /** For a cluster whose disks are all put back, so that its logs rightly go another way. */
   public void forgetHistory() {
+    historiesJoined.clear();
+    forkHistory();
+  }
+
+  /**
+   * For a revival that knows nothing of an earlier one, and so uses its terms again. Members that
+   * are new from now on are checked only against each other.
+   */
+  public void forkHistory() {
     histories.clear();
   }
 

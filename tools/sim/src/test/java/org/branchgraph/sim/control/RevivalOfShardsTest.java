@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ErrorCode;
@@ -303,9 +304,7 @@ class RevivalOfShardsTest {
           cluster.node(0).crash();
           lost.forEach(SimNode::start);
           world.sleep(15_000);
-          byte[] text = "acknowledged".getBytes(UTF_8);
-          SimBranch old = cluster.client(cluster.node(1)).branch("main");
-          old.write(tx -> tx.create("late", "T", Map.of("text", new String(text, UTF_8))));
+          createWithText(cluster.client(cluster.node(1)).branch("main"), "acknowledged");
           if (world.seed() % 2 == 0) {
             lost.forEach(SimNode::crash);
           }
@@ -314,21 +313,15 @@ class RevivalOfShardsTest {
 
           world.sleep(10_000);
           Checks.awaitSettled(cluster, status -> true);
-          List<byte[]> values = new ArrayList<>();
-          KeyRange records = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
-          for (SimNode node : lost) {
-            node.host().setAside().keptStores().forEach(s -> s.forEachValue(records, values::add));
-          }
-          assertThat(values).anyMatch(value -> Bytes.indexOf(value, text) >= 0);
+          assertThat(isSetAside(lost, "acknowledged")).isTrue();
           assertThat(cluster.node(0).host().setAside().keptStores()).isEmpty();
         });
   }
 
   @Test
-  @ExpectedToFail("the child of a split that the revived catalog lacks keeps its parent's range")
-  void lostNodesWithASplitThatTheSurvivorMissedGetTheShardBack() {
+  void lostNodesWithASplitThatTheSurvivorMissedSetItsChildAsideAndGetTheShardBack() {
     Seeds.run(
-        1,
+        8,
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
           List<SimNode> lost = cluster.nodes().subList(1, 3);
@@ -339,35 +332,88 @@ class RevivalOfShardsTest {
           var split = SplitRequest.newBuilder().setShard(1);
           cluster.client().call(ClusterGrpc.getSplitShardMethod(), split.build());
           world.sleep(5000);
+          SimBranch old = cluster.client(cluster.node(1)).branch("main");
+          List<String> late = IntStream.range(10, 30).mapToObj(i -> "late" + i).toList();
+          late.forEach(id -> createWithText(old, id));
           lost.forEach(SimNode::crash);
           cluster.node(0).start();
           world.sleep(15_000);
           revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
           world.sleep(15_000);
+          if (world.seed() % 2 == 0) {
+            // This child must not get the id of the lost one.
+            cluster.client().call(ClusterGrpc.getSplitShardMethod(), split.setShard(2).build());
+            world.sleep(5000);
+          }
 
           lost.forEach(SimNode::start);
 
           Checks.awaitSettled(cluster, status -> true);
+          assertThat(late).allMatch(id -> isSetAside(lost, id));
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(201);
         });
   }
 
   @Test
-  @ExpectedToFail("two revivals from one catalog reach the same count, and the same terms")
   void aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside() {
     Seeds.run(
-        1,
+        12,
         world -> {
           SimCluster cluster = revivedOnFirstNode(world);
           SimNode first = cluster.node(0);
+          // Either history may be the longer, and the first may have nodes that the second lacks.
+          List<SimNode> followers = new ArrayList<>();
+          if (world.seed() % 3 == 0) {
+            followers.addAll(List.of(cluster.addNode(), cluster.addNode()));
+          }
+          world.sleep(world.random().nextLong(30_000, 90_000));
+          createWithText(cluster.client(first).branch("main"), "given up");
+          world.sleep(1000);
           first.crash();
-          cluster.node(1).start();
+          followers.forEach(SimNode::crash);
+          cluster.replication().forkHistory();
+          SimNode second = cluster.node(1);
+          second.start();
           world.sleep(15_000);
-          revive(cluster, new SimNode[] {cluster.node(1)}, List.of(first, cluster.node(2)), true);
-          world.sleep(15_000);
+          revive(cluster, new SimNode[] {second}, List.of(first, cluster.node(2)), true);
+          world.sleep(world.random().nextLong(15_000, 120_000));
+          createWithText(cluster.client(second).branch("main"), "kept");
 
           first.start();
+          followers.forEach(SimNode::start);
 
-          world.await("the copy", 60_000, () -> !first.host().setAside().keptStores().isEmpty());
+          world.await("the copy", 60_000, () -> isSetAside(List.of(first), "given up"));
+          cluster.node(2).start();
+          world.sleep(15_000);
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(second.host().setAside().keptStores()).isEmpty();
+          for (SimNode node : cluster.nodes()) {
+            assertThat(ids(cluster.client(node).branch("main")))
+                .contains("kept")
+                .doesNotContain("given up");
+          }
+        });
+  }
+
+  @Test
+  void aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = revivedOnFirstNode(world);
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(10_000);
+          Checks.awaitSettled(cluster, status -> true);
+          List<SimNode> lost = List.of(cluster.node(0), cluster.node(2));
+          lost.forEach(SimNode::crash);
+          world.sleep(5000);
+          revive(cluster, new SimNode[] {cluster.node(1)}, lost, true);
+          world.sleep(15_000);
+
+          lost.forEach(SimNode::start);
+
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(lost).noneMatch(node -> node.host().setAside().holdsDistrustedData());
         });
   }
 
@@ -410,6 +456,19 @@ class RevivalOfShardsTest {
     revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
     world.sleep(15_000);
     return cluster;
+  }
+
+  private static void createWithText(SimBranch branch, String text) {
+    branch.write(tx -> tx.create(text, "T", Map.of("text", text)));
+  }
+
+  private static boolean isSetAside(List<SimNode> nodes, String text) {
+    List<byte[]> values = new ArrayList<>();
+    KeyRange records = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
+    for (SimNode node : nodes) {
+      node.host().setAside().keptStores().forEach(kept -> kept.forEachValue(records, values::add));
+    }
+    return values.stream().anyMatch(value -> Bytes.indexOf(value, text.getBytes(UTF_8)) >= 0);
   }
 
   private static void startEmpty(SimNode node) {
