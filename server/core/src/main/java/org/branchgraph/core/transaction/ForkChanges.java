@@ -3,6 +3,7 @@ package org.branchgraph.core.transaction;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.branchgraph.api.Frame;
 import org.branchgraph.api.Inheritance;
@@ -52,9 +53,9 @@ record ForkChanges(Frame dropped, List<ByteString> entities, Page links) {
   }
 
   /**
-   * Null if the collector has flagged an entity: only a read of the whole rescues what it shows.
+   * Empty if the collector has flagged an entity: only a read of the whole rescues what it shows.
    */
-  static @Nullable ForkChanges in(Page own, ReadFrame query, Predicate<String> wantsProp) {
+  static Optional<ForkChanges> in(Page own, ReadFrame query, Predicate<String> wantsProp) {
     FrameWriter dropped = new FrameWriter(name -> false);
     List<ByteString> entities = new ArrayList<>();
     PageWriter links = new PageWriter();
@@ -62,7 +63,7 @@ record ForkChanges(Frame dropped, List<ByteString> entities, Page links) {
     for (PageCursor record = PageCursor.of(own); record.valid(); record.next()) {
       Part part = record.part();
       if (part == Part.CONDEMNED && record.value().equals(Condemned.FLAGGED)) {
-        return null;
+        return Optional.empty();
       } else if (query.getLinks() && part == Part.OUT) {
         if (!query.hasType() || FrameWriter.linkType(record).equals(type)) {
           dropped.addLinkName(record);
@@ -78,7 +79,7 @@ record ForkChanges(Frame dropped, List<ByteString> entities, Page links) {
     }
     Frame.Builder rows = dropped.build().toBuilder();
     entities.forEach(header -> rows.addIds(Keys.entity(header)));
-    return new ForkChanges(rows.build(), entities, links.build());
+    return Optional.of(new ForkChanges(rows.build(), entities, links.build()));
   }
 
   private static boolean isShown(PageCursor record, Predicate<String> wantsProp) {

@@ -170,7 +170,8 @@ final class FrameReader {
     ForkChanges changes =
         transaction
             .work()
-            .compute(Pages.weight(List.of(own)), () -> ForkChanges.in(own, query, this::isShown));
+            .compute(Pages.weight(List.of(own)), () -> ForkChanges.in(own, query, this::isShown))
+            .orElse(null);
     if (changes == null) {
       return null;
     }

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import java.util.function.Supplier;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Invariants;
 
 /** Holds a transaction's present request to its memory, its time, and its share of the lane. */
 final class Work {
@@ -61,7 +62,8 @@ final class Work {
   /** Runs a function that touches nothing of the lane's, on a worker if it would take long. */
   <T> T compute(long weight, Supplier<T> function) {
     if (weight < WEIGHT_PER_TURN) {
-      return function.get();
+      // A worker cannot hand back null, and small work must not hide that from the tests.
+      return Invariants.present(function.get(), "a result");
     }
     T result = deadline.lane().offload(function).await();
     requireWanted();

@@ -164,11 +164,23 @@ class RevivalTest {
 
   @Test
   void changesToAnInheritedFrameHoldWhatTheClientKeeps() {
+    assertChangesHold(0);
+  }
+
+  @Test
+  void soDoChangesThatAreTooManyToBeWorkedOutOnTheLane() {
+    assertChangesHold(1 << 20);
+  }
+
+  private static void assertChangesHold(int ownBytes) {
     for (boolean links : List.of(false, true)) {
       Scene.play(
           scene -> {
             draw(scene.main, "root>hub", "a>b>c>hub");
             var fork = scene.main.fork("fork");
+            if (ownBytes > 0) {
+              fork.write(edit -> edit.set("hub", Map.of("survey", "#".repeat(ownBytes))));
+            }
             scene.age();
             SimTransaction tx = fork.strong();
             var frame = ReadFrame.newBuilder().setLinks(links).setPart(ReadFrame.Part.CHANGES);
