@@ -81,8 +81,8 @@ public final class ChangeService {
     ScanSpec read = request.getRead();
     Span span = Span.of(request.getSpan());
     replica.awaitReadable(read.getLayer(), span, settled(read), true);
-    if (replica.isDraining(read.getLayer(), read.getSince())) {
-      // An index of what the store has now would lack changes.
+    if (replica.isDraining(read.getLayer(), read.getSuperseded() ? 0 : read.getSince())) {
+      // What the store has now would lack changes, or the versions that they supersede.
       lane.sleep(BUILD_WAIT_MILLIS);
       return Pages.unread(span);
     }

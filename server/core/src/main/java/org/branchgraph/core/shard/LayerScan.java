@@ -201,6 +201,10 @@ final class LayerScan {
     requireLeaveToWait();
     StagedRecords records = staged.get(stage);
     long at = records.stage().getStamp();
+    if (spec.getSuperseded() && at <= stamp) {
+      // What a version supersedes may lie in the one place, and the version in the other.
+      throw Failure.Kind.UNAVAILABLE.because("a large commit is still being stored; try again");
+    }
     Page pending =
         at <= Math.max(spec.getSince(), span.since())
             ? Pages.EMPTY

@@ -69,6 +69,32 @@ class StagedMergeTest {
   }
 
   @Test
+  void editThatPutsBackWhatIsNotDrainedYetIsMerged() {
+    play(
+        site -> {
+          merge(site);
+          SimBranch main = site.branch("main");
+          main.fork("study");
+          main.write(tx -> IDS.forEach(id -> tx.unlink(id, "drains", "root")));
+          Merges merges = new Merges(site);
+          merges.run(merges.request("main", "study").setPieceRecords(0));
+
+          assertThat(site.branch("study").strong().linksTo("root")).isEmpty();
+        });
+  }
+
+  @Test
+  void backupHoldsAnEditOfWhatIsNotDrainedYet() {
+    play(
+        site -> {
+          merge(site);
+          site.branch("main").write(tx -> IDS.forEach(id -> tx.unlink(id, "drains", "root")));
+
+          assertThat(site.restoredAs("heir").graph("main")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
   void spoolIsCopiedIfTheStageHasExpiredSinceTheDecision() {
     play(
         site -> {
