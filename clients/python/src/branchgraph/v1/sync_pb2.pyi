@@ -279,7 +279,7 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "bases", "branch", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "predecessors", "stops"]
+    __slots__ = ["base", "base_stamp", "bases", "branch", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "predecessors", "stops", "unrecorded"]
     class GivenUpEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -301,6 +301,13 @@ class Run(_message.Message):
         key: int
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class UnrecordedEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     BASES_FIELD_NUMBER: _ClassVar[int]
     BASE_FIELD_NUMBER: _ClassVar[int]
     BASE_STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -316,6 +323,7 @@ class Run(_message.Message):
     OF_BACKUP_FIELD_NUMBER: _ClassVar[int]
     PREDECESSORS_FIELD_NUMBER: _ClassVar[int]
     STOPS_FIELD_NUMBER: _ClassVar[int]
+    UNRECORDED_FIELD_NUMBER: _ClassVar[int]
     base: SourceBranch
     base_stamp: int
     bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
@@ -331,7 +339,8 @@ class Run(_message.Message):
     of_backup: bool
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ...) -> None: ...
+    unrecorded: _containers.ScalarMap[int, int]
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., unrecorded: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]

@@ -60,12 +60,13 @@ record Arrival(CatalogView catalog, Delivery delivery, String key) {
     return Verdict.on(catalog, delivery.getOrigin(), run());
   }
 
-  /** Whether it has a layer that no other run, and no deletion, has taken from it. */
+  /** Whether it has a layer that no other run, deletion or revival has taken from it. */
   boolean isPlaced() {
     Copies.Held held = delivery.getLayer() == 0 ? null : Copies.at(catalog, delivery.getLayer());
     return held != null
         && held.copy().getWriter().equals(key)
-        && held.branch().getEpoch() == delivery.getEpoch();
+        && held.branch().getEpoch() == delivery.getEpoch()
+        && !held.mayHaveUnknownRuns(catalog);
   }
 
   boolean isWritable() {

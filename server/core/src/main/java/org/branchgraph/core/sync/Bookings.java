@@ -32,12 +32,10 @@ final class Bookings {
   private final Supplier<Iterator<Integer>> freeLayers;
   private final Retained retained;
   private final Supplier<KeptBases> bases;
+  private final LossReports losses;
 
   /** Copies and names that a step has changed, so that later ones must wait for the next update. */
   private final Set<Object> touched = new HashSet<>();
-
-  /** All runs of a plan say the same. */
-  private final Set<Object> lossesHeard = new HashSet<>();
 
   /** The update may take so many new layers. */
   Bookings(Gateway gateway, Caller caller, Catalog.Update update, int layers) {
@@ -45,6 +43,7 @@ final class Bookings {
     this.update = update;
     now = gateway.clock().now();
     retained = new Retained(update.unguarded());
+    losses = new LossReports(update);
     bases = Suppliers.memoize(() -> new KeptBases(update.unguarded()));
     freeLayers =
         Suppliers.memoize(
@@ -73,13 +72,8 @@ final class Bookings {
     if (verdict instanceof Verdict.Clash(String reason)) {
       throw INVALID_ARGUMENT.because(reason);
     }
-    String origin = arrival.delivery().getOrigin();
-    Run run = arrival.run();
-    if (lossesHeard.add(List.of(origin, run.getBranch().getCluster(), run.getGivenUpMap()))) {
-      LostCopies.note(update, origin, run);
-    }
-    boolean free =
-        verdict instanceof Verdict.Extend(Copies.Held held) && held.copy().getWriter().isEmpty();
+    losses.hear(arrival.delivery().getOrigin(), arrival.run());
+    boolean free = verdict instanceof Verdict.Extend(Copies.Held held) && isClean(held);
     boolean placed = !arrival.isPlaced() && place(arrival, verdict, whole && free);
     if (verdict.isWanted() && !placed && arrival.delivery().getSpool() == 0) {
       int spool = freeLayers.get().next();
@@ -118,13 +112,22 @@ final class Bookings {
     } else if (verdict instanceof Verdict.Extend(Copies.Held held) && touched.add(held.layer())) {
       long epoch = Math.max(now, held.branch().getEpoch() + 2);
       update.put(held.branch().toBuilder().setEpoch(epoch));
-      Copies.put(update, held.layer(), held.copy().toBuilder().setWriter(arrival.key()));
+      Copies.put(update, held.layer(), givenTo(arrival, held.copy().toBuilder()));
       Delivery.Builder placed = arrival.delivery().toBuilder().setLayer(held.layer());
-      put(arrival, placed.setEpoch(epoch).setErasing(!held.copy().getWriter().isEmpty()));
+      put(arrival, placed.setEpoch(epoch).setErasing(!isClean(held)));
     } else {
       return false;
     }
     return true;
+  }
+
+  /** Whether it has nothing above its last published stamp. */
+  private boolean isClean(Copies.Held held) {
+    return held.copy().getWriter().isEmpty() && !held.mayHaveUnknownRuns(update);
+  }
+
+  private Copy.Builder givenTo(Arrival arrival, Copy.Builder copy) {
+    return copy.setWriter(arrival.key()).setPlacedIn(update.version());
   }
 
   /** Places a run that this cluster makes for itself, if the mirror is still at its base. */
@@ -137,6 +140,7 @@ final class Bookings {
   }
 
   private void found(Arrival arrival, Copies.@Nullable Held parent) {
+    deleteIfUnpublished(arrival);
     Run run = arrival.run();
     int layer = freeLayers.get().next();
     Branch.Builder branch = Branch.newBuilder().setId(layer).setMirror(true).setEpoch(now);
@@ -152,12 +156,11 @@ final class Bookings {
     Copies.add(
         update,
         layer,
-        Copy.newBuilder()
+        givenTo(arrival, Copy.newBuilder())
             .setOrigin(arrival.delivery().getOrigin())
             .setSource(run.getBranch())
             .addAllPredecessors(run.getPredecessorsList())
             .putAllInheritedUntil(run.getInheritedUntilMap())
-            .setWriter(arrival.key())
             .setTouchedAt(now));
     put(arrival, arrival.delivery().toBuilder().setLayer(layer).setEpoch(now).clearErasing());
   }
@@ -317,11 +320,16 @@ final class Bookings {
   /** Gives the run up. A copy that it was extending stays marked, so the next run erases it. */
   void drop(Arrival seen) {
     Arrival arrival = current(seen);
-    Copies.Held held = Copies.at(update, arrival.delivery().getLayer());
-    if (held != null && held.branch().getPublishedCount() == 0) {
-      Copies.delete(update, held.layer(), now);
-    }
+    deleteIfUnpublished(arrival);
     remove(arrival);
+  }
+
+  private void deleteIfUnpublished(Arrival arrival) {
+    int layer = arrival.delivery().getLayer();
+    Copies.Held held = layer == 0 ? null : Copies.at(update, layer);
+    if (held != null && held.branch().getPublishedCount() == 0) {
+      Copies.delete(update, layer, now);
+    }
   }
 
   private void remove(Arrival arrival) {

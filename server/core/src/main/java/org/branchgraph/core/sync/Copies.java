@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.log.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,11 @@ final class Copies {
     /** Whether that branch's runs may go on in it. */
     boolean follows(SourceBranch source) {
       return copy.getSource().equals(source) && !branch.getIncomplete();
+    }
+
+    /** A catalog that has been revived may have forgotten runs whose records the layer has. */
+    boolean mayHaveUnknownRuns(CatalogView catalog) {
+      return Epochs.isOfLater(catalog.version(), copy.getPlacedIn());
     }
 
     boolean isFrom(long cluster) {

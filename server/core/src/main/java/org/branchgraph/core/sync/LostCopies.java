@@ -4,11 +4,8 @@ import com.google.protobuf.Int64Value;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import org.branchgraph.api.GlobalSnapshot;
-import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -30,34 +27,13 @@ public final class LostCopies {
 
   private LostCopies() {}
 
-  /**
-   * Remembers what a run says of its source's history. A mirror ends at the stamp of a plan, and
-   * the source has made none in a range that it has given up. Hidden copies end at fork points,
-   * which can lie anywhere.
-   */
-  static void note(Catalog.Update update, String origin, Run run) {
-    if (run.getGivenUpCount() == 0) {
-      return;
+  /** Remembers that the cluster has lost what it sent above one stamp, up to another. */
+  static void add(Catalog.Update update, String origin, long cluster, long from, long to) {
+    String key = prefix(origin, cluster) + HexFormat.of().toHexDigits(from);
+    Int64Value known = update.get(TABLE, key);
+    if (known == null || known.getValue() < to) {
+      update.put(TABLE, key, Int64Value.of(to));
     }
-    long cluster = run.getBranch().getCluster();
-    NavigableSet<Long> plans = new TreeSet<>();
-    for (Copies.Held held : Copies.withDeleted(update.unguarded(), origin)) {
-      if (held.isFrom(cluster) && !held.isHidden() && held.copy().getMirroredAt() == 0) {
-        plans.add(held.last());
-      }
-    }
-    run.getGivenUpMap()
-        .forEach(
-            (from, to) -> {
-              Long last = plans.floor(to);
-              if (last != null && from < last) {
-                String key = prefix(origin, cluster) + HexFormat.of().toHexDigits(from);
-                Int64Value known = update.get(TABLE, key);
-                if (known == null || known.getValue() < last) {
-                  update.put(TABLE, key, Int64Value.of(last));
-                }
-              }
-            });
   }
 
   /**

@@ -2,6 +2,7 @@ package org.branchgraph.core.sync;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Int64Value;
 import java.util.HexFormat;
 import java.util.Map;
@@ -93,6 +94,14 @@ final class Pauses {
           }
         });
     return withRevivals(certain);
+  }
+
+  /** Those that {@link #givenUp} leaves out, wholly or in part, and that end after the stamp. */
+  Map<Long, Long> unrecordedAfter(long stamp) {
+    long recordedAfter = Figure.REMAINS_SINCE.in(catalog);
+    // A cluster that has always kept the record has it from stamp 1 on.
+    return Maps.filterValues(
+        recordedAfter == 0 ? pauses : pauses.headMap(recordedAfter - 1), to -> to > stamp);
   }
 
   /** So many pauses, of which the oldest then stands for all the time before it. */

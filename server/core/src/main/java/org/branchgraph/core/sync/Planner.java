@@ -318,6 +318,9 @@ final class Planner {
     if (takeOver) {
       run.clearInheritedUntil();
     }
+    if (!subject.branch.getMirror() && subject.branch.getDeletedAt() == 0) {
+      run.putAllUnrecorded(pauses.unrecordedAfter(Math.max(start, subject.branch.getForkedAt())));
+    }
     Layer origin = subject.origin;
     if (start != 0) {
       return run.setBase(run.getBranch()).setBaseStamp(start);

@@ -18,8 +18,8 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a partner has of a source that was restored or put back, and what it made of that. */
 class AfterRecoveryTest {
@@ -260,8 +260,7 @@ class AfterRecoveryTest {
           home.populate("main", "lost", 1);
           pair.sync(0, "main");
           putBack.run();
-          long upgradedAt = home.branch("main").latestStamp();
-          home.changeCatalog(update -> Figure.REMAINS_SINCE.set(update, upgradedAt));
+          upgrade(home);
           pair.target.branch("origin/main").fork("rescue");
           if (takesOverFirst) {
             sync(home, pair.target, "main", true);
@@ -274,7 +273,6 @@ class AfterRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("earlier releases kept no record of syncs, so the source can name no lost range")
   void commitsThatACopyFromBeforeTheUpgradeLacksAreNotMergedAwayOnThePartner() {
     Pair.play(
         1,
@@ -286,8 +284,7 @@ class AfterRecoveryTest {
           home.branch("main").write(tx -> tx.set("r0", Map.of("flow", 77)));
           pair.sync(0, "main");
           putBack.run();
-          long upgradedAt = home.branch("main").latestStamp();
-          home.changeCatalog(update -> Figure.REMAINS_SINCE.set(update, upgradedAt));
+          upgrade(home);
           pair.target.branch("origin/main").fork("rescue");
           home.populate("main", "new", 1);
           sync(home, pair.target, "main", true);
@@ -297,6 +294,76 @@ class AfterRecoveryTest {
 
           assertThat(pair.target.branch("rescue").strong().number("r0", "flow")).isEqualTo(77);
           assertThat(refusal).hasMessageContaining("own cluster first");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"main, main, true", "main, dry, false", "wet, main, false", "wet, dry, true"})
+  void partnerLearnsOfALossFromBeforeTheUpgradeByAnyRunOfTheBranch(
+      String lost, String later, boolean byFiles) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          home.populate("main", "r", 3);
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.branch("main").write(tx -> tx.set("r0", Map.of("flow", 77)));
+          home.branch("main").fork("wet");
+          pair.sync(0, lost);
+          lab.branch("origin/" + lost).fork("rescue");
+          putBack.run();
+          upgrade(home);
+          home.populate("main", "new", 1);
+          home.branch("main").fork("dry");
+          if (byFiles) {
+            Pump pump = new Pump(home.client.remote(), home.workers, lost.equals(later));
+            assertThat(pair.apply(Pair.export(pump, 0, 0, later).chunks())).isEmpty();
+          } else {
+            pair.sync(0, later);
+          }
+
+          assertThatThrownBy(() -> new Merges(lab).merge("origin/" + later, "rescue"))
+              .hasMessageContaining("own cluster first");
+          sync(lab, home, "rescue", false);
+          new Merges(home).merge("origin/rescue", "main");
+          sync(home, lab, "main", true);
+          new Merges(lab).merge("origin/main", "rescue");
+          assertThat(lab.branch("rescue").strong().number("r0", "flow")).isEqualTo(77);
+          assertThat(lab.graph("rescue")).isEqualTo(home.graph("main"));
+        });
+  }
+
+  @Test
+  void upgradeLosesNeitherADeletedScenarioNorAForkPointThatIsSentLater() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          home.populate("main", "r", 3);
+          home.branch("main").fork("wet");
+          pair.sync(0, "main", "wet");
+          // The copy is as a release without a record would be once it has erased the scenario.
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.populate("wet", "w", 1);
+          pair.sync(0, "wet");
+          putBack.run();
+          home.client.deleteBranch("wet");
+          home.populate("main", "s", 1);
+          home.branch("main").fork("dry");
+          upgrade(home);
+          pair.sync(0, "dry");
+          home.populate("main", "new", 1);
+          pair.sync(0, "main");
+
+          for (String scenario : List.of("wet", "dry")) {
+            lab.branch("origin/" + scenario).fork(scenario);
+            new Merges(lab).merge("origin/main", scenario);
+            assertThat(lab.graph(scenario).entities()).containsKeys("s0", "new0");
+          }
         });
   }
 
@@ -317,6 +384,12 @@ class AfterRecoveryTest {
           new Merges(pair.source).merge("origin/rescue", "main");
           assertThat(pair.source.graph("main")).isEqualTo(pair.target.graph("rescue"));
         });
+  }
+
+  /** From now on the cluster has a record of what it sends. */
+  private static void upgrade(Site site) {
+    long upgradedAt = site.branch("main").latestStamp();
+    site.changeCatalog(update -> Figure.REMAINS_SINCE.set(update, upgradedAt));
   }
 
   private static String digestAtTag(Site site, String branch) {

@@ -7,11 +7,13 @@ import java.util.List;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +34,7 @@ class RevivedPartnerTest {
           pair.sync(0, first);
           pair.source.populate("main", "dam", 1);
           pair.source.branch("main").fork("wet");
-          loseAtPartner(pair, () -> pair.sync(0, first, "wet"));
+          loseAtPartner(pair, false, () -> pair.sync(0, first, "wet"));
 
           pair.sync(0, "wet", "dry", "main");
           pair.assertMirrored("wet", "dry", "main");
@@ -49,7 +51,7 @@ class RevivedPartnerTest {
           pair.sync(0, "main");
           int mirror = pair.target.branch("origin/main").id();
           pair.source.populate("main", "s", 30);
-          loseAtPartner(pair, () -> pair.syncAndDie(2, 10, "main"));
+          loseAtPartner(pair, false, () -> pair.syncAndDie(2, 10, "main"));
 
           pair.sync(0, "main");
           pair.assertMirrored("main");
@@ -57,23 +59,55 @@ class RevivedPartnerTest {
         });
   }
 
-  /** The survivor has the catalog's changes, but none to the copy of main. */
-  private static void loseAtPartner(Pair pair, Runnable sync) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runThatTheCatalogHasLostLeavesNothingInTheMirror(boolean finished) {
+    Pair.play(
+        3,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 30);
+          pair.sync(0, "main");
+          Graph before = pair.source.graph("main");
+          pair.source.populate("main", "s", 30);
+          loseAtPartner(
+              pair,
+              true,
+              finished ? () -> pair.sync(0, "main") : () -> pair.syncAndDie(2, 10, "main"));
+          for (int i = 0; i < 30; i++) {
+            pair.source.remove("main", "s" + i);
+          }
+          assertThat(pair.source.graph("main")).isEqualTo(before);
+
+          pair.sync(0, "main");
+          pair.assertMirrored("main");
+        });
+  }
+
+  /** The survivor has the catalog's changes or those to the copy of main, but not both. */
+  private static void loseAtPartner(Pair pair, boolean ofCatalog, Runnable sync) {
     SimCluster cluster = pair.target.cluster;
     CatalogView catalog = cluster.node(0).gateway().catalog().view();
     Branch trunk =
         catalog.branches().filter(b -> b.getMirror() && b.getParent() == 0).findAny().orElseThrow();
-    int shard = catalog.shardAt(Keys.firstPosition(trunk.getId())).getId();
+    int copied = catalog.shardAt(Keys.firstPosition(trunk.getId())).getId();
+    int shard = ofCatalog ? CatalogMachine.GROUP : copied;
     List<SimNode> lost = new ArrayList<>(cluster.nodes());
     SimNode survivor =
-        lost.stream().filter(n -> n != cluster.leaderOf(shard)).findFirst().orElseThrow();
+        lost.stream()
+            .filter(n -> n != cluster.leaderOf(shard) && n != cluster.leaderOf(copied))
+            .findFirst()
+            .orElseThrow();
     lost.remove(survivor);
     pair.world.sleep(3000);
     cluster.replication().hold(shard, survivor.address());
+    Runnable feed = ofCatalog ? cluster.starveOfCatalog(survivor) : () -> {};
     sync.run();
     pair.world.sleep(3000);
     lost.forEach(SimNode::crash);
     cluster.replication().releaseAll();
+    pair.world.sleep(1000);
+    feed.run();
     pair.world.sleep(10_000);
     ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
     lost.forEach(node -> revive.addLost(node.name()));

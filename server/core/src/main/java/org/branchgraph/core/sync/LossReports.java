@@ -1,0 +1,73 @@
+package org.branchgraph.core.sync;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.branchgraph.api.Run;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Snapshots;
+
+/** Finds {@link LostCopies} by what the runs of one catalog update say of their source's past. */
+final class LossReports {
+  /** What one cluster may have sent above a stamp, up to another. */
+  private record Gap(String origin, long cluster, long from, long to) {}
+
+  private final Catalog.Update update;
+  private final CatalogView catalog;
+
+  /** The runs of a plan mostly name the same gaps. */
+  private final Map<Gap, List<Copies.Held>> mirrors = new HashMap<>();
+
+  private final Map<String, List<Copies.Held>> copies = new HashMap<>();
+  private final Set<Gap> noted = new HashSet<>();
+
+  LossReports(Catalog.Update update) {
+    this.update = update;
+    catalog = update.unguarded();
+  }
+
+  void hear(String origin, Run run) {
+    long cluster = run.getBranch().getCluster();
+    run.getGivenUpMap()
+        .forEach((from, to) -> note(new Gap(origin, cluster, from, to), any -> true));
+    // Any other mirror may be of a branch that was deleted since, and whose pins went with it.
+    run.getUnrecordedMap()
+        .forEach(
+            (from, to) ->
+                note(new Gap(origin, cluster, from, to), each -> showsBranch(each, run, from)));
+  }
+
+  private void note(Gap gap, Predicate<Copies.Held> provesLoss) {
+    List<Copies.Held> within = mirrors.computeIfAbsent(gap, this::mirrorsIn);
+    if (!noted.contains(gap) && within.stream().anyMatch(provesLoss)) {
+      long last = within.stream().mapToLong(Copies.Held::last).max().orElseThrow();
+      noted.add(gap);
+      LostCopies.add(update, gap.origin(), gap.cluster(), gap.from(), last);
+    }
+  }
+
+  /** A mirror ends at the stamp of a plan. Hidden copies end at fork points, which lie anywhere. */
+  private List<Copies.Held> mirrorsIn(Gap gap) {
+    return copies
+        .computeIfAbsent(gap.origin(), origin -> Copies.withDeleted(catalog, origin))
+        .stream()
+        .filter(held -> held.isFrom(gap.cluster()) && !held.isHidden())
+        .filter(held -> held.copy().getMirroredAt() == 0)
+        .filter(held -> gap.from() < held.last() && held.last() <= gap.to())
+        .toList();
+  }
+
+  /** Whether the mirror is, or stands on, a copy of the run's branch from after the stamp. */
+  private boolean showsBranch(Copies.Held mirror, Run run, long after) {
+    return Snapshots.view(catalog, mirror.branch(), mirror.last()).layers().stream()
+        .anyMatch(
+            layer ->
+                layer.stamp() > after
+                    && catalog.get(Copies.TABLE, Integer.toString(layer.id())) instanceof Copy copy
+                    && copy.getSource().equals(run.getBranch()));
+  }
+}
