@@ -5,7 +5,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -89,10 +92,17 @@ final class Runs {
     return UnfinishedRun.newBuilder().setRun(run).addMissing(Range.getDefaultInstance()).build();
   }
 
-  /** A short name for a message, the same on every node. */
+  /** A short name for a message, the same on every node and for any order of its maps. */
   static String fingerprint(MessageLite message) {
-    return HexFormat.of()
-        .formatHex(Hashing.xxh3_128().hashBytesTo128Bits(message.toByteArray()).toByteArray());
+    byte[] bytes = new byte[message.getSerializedSize()];
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    out.useDeterministicSerialization();
+    try {
+      message.writeTo(out);
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
+    }
+    return HexFormat.of().formatHex(Hashing.xxh3_128().hashBytesTo128Bits(bytes).toByteArray());
   }
 
   static void check(Run run) {
