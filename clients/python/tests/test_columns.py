@@ -169,6 +169,16 @@ def test_a_prop_counts_if_the_transactions_own_snapshot_has_it(branch: Branch) -
         assert tx.links_frame("flows_to", ["loss"])["loss"].isna().tolist() == [True]
 
 
+def test_a_prop_counts_if_the_tables_own_snapshot_has_it(
+    db: Database, branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    branch.run(lambda tx: tx.set("a", {"crest": 1.0}))
+    rows = db.rows([branch], ["b"], ["crest"])
+    branch.run(lambda tx: tx.set("a", {"crest": None}))
+    monkeypatch.setattr(db, "rows", lambda *_: rows)  # As if that commit came during the call.
+    assert db.table([branch], ["b"], ["crest"])["crest"].isna().tolist() == [True]
+
+
 def test_add_refuses_a_nan(branch: Branch) -> None:
     with pytest.raises(InvalidArgument, match="NaN"):
         branch.run(lambda tx: tx.add("a", {"flow": math.nan}))

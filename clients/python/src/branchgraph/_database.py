@@ -128,7 +128,11 @@ class Database:
         rows = self.rows(branches, ids, names)
 
         def exists(name: str) -> bool:
-            return missing_ok or self.branch(rows[0].branch)._has_prop(name, links=False)
+            if missing_ok:
+                return True
+            first = self.branch(rows[0].branch)
+            with first.transaction("weak", at=rows[0].stamp or None) as snapshot:
+                return first._has_prop(name, links=False, caller=snapshot)
 
         return _frames.of_rows(rows, names, exists)
 
