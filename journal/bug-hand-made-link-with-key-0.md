@@ -7,6 +7,7 @@
 **Cause.** Nothing but the keys `0`, `0-1` and so on shows that an import made a link.
 
 **Fix.** None. Released imports wrote those keys with no other trace, so the two links are the same record. Importing the rows `A,B` and `A,C` leaves the same branch as importing `A,B` and linking `A` to `C` with the key `0`, and `--replace` with `A,B` must remove the link in the first case. Other props prove nothing, since users add them to imported links. Refusing would refuse every `--replace` that removes a link. New imports could take a key that users are unlikely to choose, but then two branches that import one row before and after the upgrade would merge into two links, and the old links would remain ambiguous.
+A hidden mark on imported links has the same gap: a link without it is a program's, or that of any earlier import. A mark on programs' links would need a read before each `link`, since linking again is how a program adds a prop to an imported one.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# Correcting one river table removed a link that another still named
+# Correcting one river table removed a link that another still named (partly open)
 
 **Found by** a model, testing independently.
 
@@ -12,6 +12,15 @@
 
 **Weighed and dropped.** Giving the second table a parallel link: nothing would tell the two apart at the next correction. Counting the files' own columns as claims: a river's outlet or main stem is often its next reach too, and one table would need options. If one file is imported twice, with two columns as the target, the second run restores a link that the first has removed.
 
-**Still open.** A table of links leaves no prop behind. If a river's row names the ends of one of its links, the two are the same link, and it goes when the row moves.
+**The second fix.** A link that a table of links shared with a row went with the row, props and all. So did one that another column of the same file still named. `Releases` now judges a link by what the import
+leaves behind: *a row removes a link without an option only if the link holds nothing but what the row gave it, and no prop names it afterwards*. Copies that earlier releases made count as the row's.
+The files' other columns are claims too, if the branch has links for at least half of their values (`LinkingProps`). That tells a column of diversions from an outlet or a length, and errs towards a refusal.
+It costs an option for a row that moves a link to which a user has added a prop, which used to vanish without a word. The changed props of a river are sorted twice more, and a column in doubt is sampled once.
 
-**Test.** `OtherLinksTest.aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption`, and `SeveralTablesTest`. Marked as expected to fail: `aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo` and `aFileThatIsImportedForTwoColumnsKeepsTheLinkThatOneStillNames`.
+Stored evidence was weighed again. A hidden mark on each link would need new formats for folders and sync files, and its own rules in digests and merges. Every link that exists today would still lack it, so no rule could go.
+
+**Still open.** If the table of links gives the link no props of its own, importing it after the river writes nothing. The branch is then the same as after the river alone, whose correction must move the link without an option.
+Refusing that table instead would refuse the second run of any table of links whose entities name their neighbours.
+
+**Test.** `OtherLinksTest.aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption`, and `DoubtfulLinksTest`. `SeveralTablesTest` no longer excuses a canal that a row has shared.
+`aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo` is expected to fail.

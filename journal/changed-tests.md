@@ -409,3 +409,10 @@ A model that had not written these changes read them. `BacklogTest` and `Transpo
 
 Two cases of `RevivalOfShardsTest` lost their marks, and have more seeds and more demands: the given-up commits must be in the copies, and every node must end on the live history.
 The case of a second revival calls `forkHistory`, since that revival rightly uses the first one's terms again. Members are still checked against all others of their own history.
+
+## Links that an import cannot tell
+
+| Test | Change |
+| --- | --- |
+| Four marked tests of `OtherLinksTest` | They asked for the right links without an option, from branches that another history leaves too. Their successors in `DoubtfulLinksTest` ask for a refusal, and for the same links after the option. Narrower forms of two stay marked. |
+| `SeveralTablesTest` | Stricter. A canal must stay even if a river's row has named its ends. |

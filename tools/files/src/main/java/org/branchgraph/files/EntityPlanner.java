@@ -57,6 +57,7 @@ final class EntityPlanner {
     @Nullable Sheet junctions;
 
     boolean hasAllLinksListed;
+    boolean hasUnownedLinks;
     boolean isDeleted;
 
     Subject(String id) {
@@ -173,7 +174,7 @@ final class EntityPlanner {
     }
     subject.sheets.stream()
         .filter(Sheet::joinsOthers)
-        .map(sheet -> new JunctionReach(staging, rowIn(sheet, subject), old, row, subject.linkKeys))
+        .map(sheet -> new JunctionReach(plan, rowIn(sheet, subject), old, row, subject.linkKeys))
         .forEach(junctionReaches::add);
     Map<String, Object> props =
         Edits.updated(
@@ -181,6 +182,7 @@ final class EntityPlanner {
             row.props(),
             name -> sheets.stream().anyMatch(sheet -> sheet.entities.isOpen(name)),
             name -> sheets.stream().anyMatch(sheet -> clears(sheet, name)));
+    plan.releases.noteChange(old, props);
     if (!props.equals(old.props())
         || !old.kept()
         || !row.content().isEmpty()
@@ -270,6 +272,12 @@ final class EntityPlanner {
                 .settle(rowIn(river.sheet, subject), subject.riverLinks.get(end))
                 .forEach(link -> passUnowned(link, subject, end));
           }
+          boolean outlet = !subject.riverLinks.containsKey(end);
+          if (subject.hasUnownedLinks
+              && (outlet || rivers.stream().noneMatch(RiverEnd::knowsALink))) {
+            Tag tag = outlet ? Tag.OUTLET : Tag.ROW;
+            rivers.forEach(river -> river.doubt(rowIn(river.sheet, subject).tagged(tag)));
+          }
         });
   }
 
@@ -280,6 +288,7 @@ final class EntityPlanner {
     List<RiverEnd> rivers = riverEnds(subject, end);
     if (!options.existing.decides()) {
       rivers.forEach(river -> staging.passStray(link, river.sheet));
+      subject.hasUnownedLinks = true;
     }
     if (end == Role.TARGET) {
       pass(link, rivers.isEmpty() ? Tag.STAYS : fateOfDescribed(link));

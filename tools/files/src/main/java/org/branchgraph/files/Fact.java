@@ -45,6 +45,8 @@ record Fact(
     ON_BRANCH,
     /** The key of its link, where it is a reach between junctions and has no prop for that. */
     LINK_KEY,
+    /** It is a river's reach, and its rows give it no link. */
+    OUTLET,
     // Of a link in the files.
     KEYLESS,
     KEYED,
@@ -52,6 +54,8 @@ record Fact(
     KEYED_BY_ID,
     // What becomes of a link on the branch unless the files list it. The later overrule the
     // earlier.
+    /** As a stray one, but only a scan has found it, so it may lie among ends that no row names. */
+    FAR_STRAY,
     /** No fate, but a remark beside one: a river's row may have made it. See {@link Strays}. */
     STRAY,
     STAYS,
@@ -96,13 +100,17 @@ record Fact(
         body(Edits.encode(Edits.with(link, link.key(), Map.of()))));
   }
 
+  Fact tagged(Tag other) {
+    return new Fact(place, name, other, file, line, number, body, reach);
+  }
+
   Fact forReach(String id) {
     return new Fact(place, name, tag, file, line, number, body, id);
   }
 
   /** The same, sorted by an id. */
   Fact under(String id) {
-    return new Fact(place(id), id, tag, file, line, number, body);
+    return new Fact(place(id), id, tag, file, line, number, body, reach);
   }
 
   static Fact of(Entity entity, int file, long line) {

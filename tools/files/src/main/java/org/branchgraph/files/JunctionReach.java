@@ -1,7 +1,9 @@
 package org.branchgraph.files;
 
+import static org.branchgraph.files.IdProps.ids;
 import static org.branchgraph.files.IdProps.names;
 
+import com.google.common.collect.Streams;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the same ends.
  */
 final class JunctionReach {
+  private final Strays strays;
   private final Staging staging;
   private final Sheet sheet;
   private final Fact row;
@@ -31,8 +34,9 @@ final class JunctionReach {
 
   private final Set<Link> between = new LinkedHashSet<>();
 
-  JunctionReach(Staging staging, Fact row, Entity stored, Entity now, List<String> rowKeys) {
-    this.staging = staging;
+  JunctionReach(Plan plan, Fact row, Entity stored, Entity now, List<String> rowKeys) {
+    this.strays = plan.strays;
+    this.staging = plan.staging;
     this.sheet = staging.sheet(row);
     this.row = row;
     this.reach = stored;
@@ -59,13 +63,36 @@ final class JunctionReach {
     List<Link> marked = marked();
     boolean oneType = marked.stream().map(Link::type).distinct().count() == 1;
     Existing existing = staging.options.existing;
-    for (Link link : marked.isEmpty() ? preferringListedTypes(this::mayBeOwn) : marked) {
+    List<Link> possible = marked.isEmpty() ? preferringListedTypes(this::mayBeOwn) : marked;
+    if (possible.isEmpty() && existing != Existing.ADD) {
+      if (!staysUnlinked()) {
+        strays.search(row, idAndKeys());
+      } else if (sheet.tiesLinksToRows()) {
+        strays.doubt(row, reach.id());
+      }
+    }
+    for (Link link : possible) {
       if (existing.replaces() || (oneType && !isNamedByAnotherProp(link))) {
         staging.byEnds.add(fate(link, Tag.OWN).forReach(reach.id()));
       } else if (existing != Existing.ADD) {
         staging.byEnds.add(fate(link, Tag.AMBIGUOUS));
       }
     }
+  }
+
+  private Stream<String> idAndKeys() {
+    Stream<String> inProps =
+        Stream.of(reach, now)
+            .flatMap(entity -> IdProps.spellings(entity.props().get(sheet.propNaming(Role.KEY))));
+    return Streams.concat(Stream.of(reach.id()), rowKeys.stream(), inProps);
+  }
+
+  /** Whether it has one end, as it had before. */
+  private boolean staysUnlinked() {
+    List<Role> ends =
+        Stream.of(Role.SOURCE, Role.TARGET).filter(end -> end(now, end) != null).toList();
+    return ends.size() == 1
+        && ids(end(now, ends.getFirst())).equals(ids(end(reach, ends.getFirst())));
   }
 
   /** The best mark alone counts, since one reach's id may be another's key. */

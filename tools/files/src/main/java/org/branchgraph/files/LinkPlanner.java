@@ -45,12 +45,11 @@ final class LinkPlanner {
   private final Plan plan;
   private final Staging staging;
   private final Existing existing;
-  private final Releases releases;
 
   // Between the present ends: the stored links that no row has claimed yet, and the keys in use.
   private final Map<String, Stored> unclaimed = new TreeMap<>(LinkKeys.ORDER);
   private final Set<String> keys = new HashSet<>();
-  private final List<Fact> strays = new ArrayList<>();
+  private final Map<List<String>, Fact> strays = new LinkedHashMap<>(); // By key and reach.
   private int parallels;
 
   // Of the present source and type, by key: the new links, and those that they may correct.
@@ -60,11 +59,10 @@ final class LinkPlanner {
   private @Nullable Fact corrected;
   private @Nullable Link unlisted;
 
-  LinkPlanner(Plan plan, Graph graph) {
+  LinkPlanner(Plan plan) {
     this.plan = plan;
     this.staging = plan.staging;
     this.existing = staging.options.existing;
-    this.releases = new Releases(plan, graph);
   }
 
   void run(PeekingIterator<Fact> facts) {
@@ -77,7 +75,7 @@ final class LinkPlanner {
       } while (facts.hasNext() && facts.peek().name().equals(ends));
       pair(rows);
       unclaimed.values().forEach(old -> planUnlisted(old, !rows.isEmpty()));
-      strays.stream().filter(this::stays).forEach(plan.strays::note);
+      strays.values().stream().filter(this::stays).forEach(plan.strays::note);
       strays.clear();
       unclaimed.clear();
       keys.clear();
@@ -87,15 +85,17 @@ final class LinkPlanner {
         findRivals();
       }
     }
-    releases.flush();
   }
 
   private Link take(Fact fact, List<Listed> rows) {
     org.branchgraph.api.Link encoded = fact.link();
     Link link = Link.of(encoded);
     if (fact.number() < 0) {
-      if (fact.tag() == Tag.STRAY) {
-        strays.add(fact);
+      if (fact.tag() == Tag.STRAY || fact.tag() == Tag.FAR_STRAY) {
+        strays.merge(
+            List.of(link.key(), staging.reachOf(fact, link)),
+            fact,
+            BinaryOperator.maxBy(Comparator.comparing(Fact::tag)));
       }
       keys.add(link.key());
       unclaimed.merge(
@@ -176,11 +176,11 @@ final class LinkPlanner {
     }
     Multimap<String, Stored> byReach = ArrayListMultimap.create();
     for (Stored old : unclaimed.values()) {
-      Object copy = staging.copiedId(old.link, staging.sheet(reaches.getFirst().fact));
+      String copy = staging.copiedReach(old.link, staging.sheet(reaches.getFirst().fact));
       if (!old.fact.reach().isEmpty()) {
         byReach.put(old.fact.reach(), old);
       } else if (copy != null && existing != Existing.ADD) {
-        byReach.put(copy instanceof String id ? id : IdProps.canonical(copy), old);
+        byReach.put(copy, old);
       }
     }
     List<Listed> left = new ArrayList<>();
@@ -317,7 +317,7 @@ final class LinkPlanner {
     Link link = old.link;
     switch (old.fact.tag()) {
       case OWN -> {
-        releases.add(old.fact, link, stillJoined);
+        plan.releases.add(old.fact, link, stillJoined);
         plan.strays.note(old.fact);
         removedAny = true;
       }

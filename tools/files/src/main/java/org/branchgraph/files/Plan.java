@@ -23,6 +23,7 @@ final class Plan {
   final Staging staging;
   final Outline outline;
   final Strays strays;
+  final Releases releases;
 
   /** Those to create, and those only to keep. */
   final Sorter newEntities;
@@ -76,6 +77,7 @@ final class Plan {
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
     this.strays = new Strays(this, graph, scratch);
+    this.releases = new Releases(this, graph, scratch);
     this.ids = new Sorter(scratch);
     this.outline = new Outline(scratch, staging.byId.size(), staging.linkNumbers);
     if (staging.options.existing == Existing.REPLACE_ALL) {
@@ -97,7 +99,9 @@ final class Plan {
                   "%s %s (%s missing in all); pass --null if it means no link, or --missing skip, or --missing create"
                       .formatted(quote(at.name()), lack, Progress.number(missing.count()))));
     }
-    staging.byEnds.forEachRange(facts -> new LinkPlanner(this, graph).run(facts));
+    strays.findFarOnes();
+    staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
+    releases.settle();
     strays.settle();
     refusals.ifAny(this::refuse);
     if (overlaps && !resumed) {

@@ -72,6 +72,17 @@ final class RiverEnd {
     return true;
   }
 
+  /** Whether the reach's props name any stored link. */
+  boolean knowsALink() {
+    return !candidates.isEmpty();
+  }
+
+  /** Says that any imported link which no row lists may be one that the earlier rows made. */
+  void doubt(Fact row) {
+    plan.strays.doubt(row, "");
+    keysBefore.forEach(key -> plan.strays.doubt(row, key));
+  }
+
   /**
    * Passes on the links that the earlier rows made, and returns the others that it took. One that
    * may as well be another table's is left to the user's option.
@@ -172,7 +183,7 @@ final class RiverEnd {
    */
   private boolean hasCopies(Link link, Entity row) {
     Stream<String> shared = link.props().keySet().stream().filter(sheet.entities::covers);
-    if (!LinkKeys.isCounted(link.key()) && staging.hasMadeKey(link)) {
+    if (staging.hasHashedKey(link)) {
       return shared.findAny().isPresent();
     }
     return staging.linkTypes.contains(link.type())

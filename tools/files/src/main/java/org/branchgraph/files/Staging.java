@@ -128,14 +128,22 @@ final class Staging {
   }
 
   void passStray(Link link, Sheet sheet) {
-    if (sheet.mayGiveLinksOf(link.type()) && linkTypes.contains(link.type()) && isImported(link)) {
+    if (mayBeStray(link, sheet)) {
       byEnds.add(Fact.of(link, Tag.STRAY, sheets.indexOf(sheet), 0, -1));
     }
   }
 
+  boolean mayBeStray(Link link, Sheet sheet) {
+    return sheet.mayGiveLinksOf(link.type()) && linkTypes.contains(link.type()) && isImported(link);
+  }
+
   boolean hasMadeKey(Link link) {
-    return LinkKeys.isCounted(link.key())
-        || LinkKeys.isHashed(
+    return LinkKeys.isCounted(link.key()) || hasHashedKey(link);
+  }
+
+  boolean hasHashedKey(Link link) {
+    return !LinkKeys.isCounted(link.key())
+        && LinkKeys.isHashed(
             link, prop -> sheets.stream().anyMatch(sheet -> sheet.mayHaveGivenLinks(prop)));
   }
 
@@ -146,6 +154,12 @@ final class Staging {
         .map(Map.Entry::getValue)
         .findFirst()
         .orElse(null);
+  }
+
+  /** The same as a text. */
+  @Nullable String copiedReach(Link link, Sheet sheet) {
+    Object copy = copiedId(link, sheet);
+    return copy instanceof String id ? id : copy == null ? null : IdProps.canonical(copy);
   }
 
   /** The reach that a river's link belongs to. */

@@ -1,37 +1,22 @@
 package org.branchgraph.files;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.ImportOptions.Existing;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import corrects its own links, and leaves those of other tables and of users. */
-class OtherLinksTest {
-  private final MemoryGraph graph = new MemoryGraph();
-  private final ImportOptions options = new ImportOptions();
-  @TempDir private Path dir;
-
-  @BeforeEach
-  void addReaches() {
-    Stream.of("a", "b", "c", "d").forEach(id -> graph.put(id, "", Map.of()));
-  }
-
+class OtherLinksTest extends RiverTables {
   @Test
   void anUnchangedRiverLeavesOtherTablesLinksBetweenTheSameEnds() throws IOException {
     options.linkTypeColumn = "kind";
@@ -318,8 +303,7 @@ class OtherLinksTest {
     options.sourceColumn = source;
     options.targetColumn = target;
     river("id,to\na,b\n");
-    graph.entities.remove("a");
-    graph.put("a", "", Map.of());
+    forgetProps("a");
     assertNeedsAnOption("id,to\na,c\n");
     options.existing = Existing.REPLACE;
     river("id,to\na,c\n");
@@ -482,17 +466,6 @@ class OtherLinksTest {
   }
 
   @Test
-  @ExpectedToFail("Without the reach's prop, this is an unchanged outlet with another table's link")
-  void aReachThatBecomesAnOutletLosesItsLinkAlthoughItsPropIsGone() throws IOException {
-    river("id,to\na,b\n");
-    graph.entities.remove("a");
-    graph.put("a", "", Map.of());
-    river("id,to\na,\n");
-
-    assertThat(links()).isEmpty();
-  }
-
-  @Test
   @ExpectedToFail("Only its key shows that an import made a link, and a user may choose that key")
   void aUsersLinkWithTheKeyZeroIsNotReplaced() throws IOException {
     link("a", "link", "c", "0");
@@ -503,76 +476,9 @@ class OtherLinksTest {
     assertThat(links()).contains("a link c 0");
   }
 
-  @Test
-  @ExpectedToFail("A table of links leaves no trace, so a river's row takes the link for its own")
-  void aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo() throws IOException {
-    options.links = files("source,target,km\na,b,2\n");
-    graph.load(options, Long.MAX_VALUE);
-    river("id,to\na,b\n");
-    river("id,to\na,c\n");
-
-    assertThat(links()).containsExactly("a link b 0", "a link c 0");
-  }
-
-  @Test
-  @ExpectedToFail("A column of the same file may as well name an outlet, and claims no link")
-  void aFileThatIsImportedForTwoColumnsKeepsTheLinkThatOneStillNames() throws IOException {
-    for (String column : List.of("down", "diversion")) {
-      options.targetColumn = column;
-      river("id,down,diversion\na,b,b\n");
-    }
-    options.targetColumn = "down";
-    river("id,down,diversion\na,c,b\n");
-
-    assertThat(links()).containsExactly("a link b 0", "a link c 0");
-  }
-
-  @Test
-  @ExpectedToFail("Only a scan of the branch would find the link")
-  void aReachBetweenNewJunctionsLosesItsLinkAlthoughItsPropsAreGone() throws IOException {
-    options.sourceColumn = "from";
-    river("id,from,to\n7,a,b\n");
-    graph.entities.remove("7");
-    graph.put("7", "", Map.of());
-    river("id,from,to\n7,c,d\n");
-
-    assertThat(links()).containsExactly("c link d 7");
-  }
-
-  private long river(String... parts) throws IOException {
-    options.entities = options.links = files(parts);
-    options.sourceColumn = requireNonNullElse(options.sourceColumn, "id");
-    options.targetColumn = requireNonNullElse(options.targetColumn, "to");
-    return graph.load(options, Long.MAX_VALUE);
-  }
-
   private void earlierReach(String id, String to, Map<String, Object> copies) {
     options.sourceColumn = "from";
     graph.put(id, "", Map.of("from", "a", "to", to));
     graph.link(new Link("a", "link", to, "0", copies));
-  }
-
-  private void assertNeedsAnOption(String table) {
-    for (Existing existing : List.of(Existing.UPDATE, Existing.ASK)) {
-      options.existing = existing;
-      assertThatThrownBy(() -> river(table))
-          .hasMessageContainingAll("line 2", "does not show whether", "--replace", "--add");
-    }
-  }
-
-  private void link(String source, String type, String target, String key) {
-    graph.link(new Link(source, type, target, key, Map.of()));
-  }
-
-  private List<String> links() {
-    return graph.links.keySet().stream().map(name -> String.join(" ", name)).sorted().toList();
-  }
-
-  private List<Path> files(String... texts) throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (String text : texts) {
-      files.add(Files.writeString(Files.createTempFile(dir, "rows", ""), text));
-    }
-    return files;
   }
 }

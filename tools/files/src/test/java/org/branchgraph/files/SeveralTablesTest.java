@@ -195,13 +195,6 @@ class SeveralTablesTest {
                       .as("the link of %s in %s after %s", id, table, history)
                       .isEqualTo(ends.areLinked());
                   wanted.addAll(links);
-                  if (table != Table.JUNCTIONS) {
-                    // A row without a key means the link between its ends, so the two are one.
-                    canals.stream()
-                        .filter(canal -> Ends.of(canal).equals(ends))
-                        .toList()
-                        .forEach(canals::remove);
-                  }
                 }));
     assertThat(graph.links.values()).as("%s", history).containsAll(canals);
     wanted.addAll(canals);
