@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.branchgraph.client.Entity;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,14 @@ class EveryRowTest {
       })
   void joinedFilesWithOtherColumnsAreRefused(String text) {
     assertThatThrownBy(() -> load(text)).hasMessageContaining("separate files");
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'\t', ' ', ','})
+  void aCarriageReturnInALastCellSwallowsNoRow(char delimiter) throws IOException {
+    load("id,note\na,\"moved\r\"\nb,\nc,\"old\rweir\"\n".replace(',', delimiter));
+    assertThat(Stream.of("a", "b", "c").map(graph::props))
+        .containsExactly(Map.of("note", "moved\r"), Map.of(), Map.of("note", "old\rweir"));
   }
 
   @Test
