@@ -137,14 +137,16 @@ final class JunctionReach {
 
   /** The column of ids may have had another name, or been left out. So may that of keys. */
   private boolean mayBeOwn(Link link) {
+    boolean keyUnknown =
+        sheet.linkColumns.containsKey(Role.KEY)
+            && !reach.props().containsKey(sheet.propNaming(Role.KEY));
     if (!staging.hasMadeKey(link)) {
-      boolean keyUnknown =
-          sheet.linkColumns.containsKey(Role.KEY)
-              && !reach.props().containsKey(sheet.propNaming(Role.KEY));
-      return keyUnknown && isLeft(link);
+      return keyUnknown;
     }
     return staging.copiedId(link, sheet) == null
-        && (isLeft(link) || link.props().values().stream().anyMatch(at -> names(at, reach.id())));
+        && (keyUnknown
+            || isLeft(link)
+            || link.props().values().stream().anyMatch(at -> names(at, reach.id())));
   }
 
   /** A second table may give the same reach a link, from other columns. */

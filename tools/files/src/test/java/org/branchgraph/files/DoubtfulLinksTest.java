@@ -184,6 +184,20 @@ class DoubtfulLinksTest extends RiverTables {
     assertThat(links()).containsExactly("b link c " + key, "c link d " + key);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"k1", "0"})
+  void aReachWhoseKeyIsNoPropDoesNotDoubleItsLinkWhenThatChanges(String key) throws IOException {
+    options.sourceColumn = "from";
+    options.linkColumns = List.of("key");
+    String table = "id,from,to,key\nr,a,b,%s\ns,a,b,k2\n";
+    river(table.formatted(key));
+    assertNeedsAnOption(table.formatted("k9"));
+    options.existing = Existing.REPLACE;
+    river(table.formatted("k9"));
+
+    assertThat(links()).containsExactly("a link b k2", "a link b k9");
+  }
+
   private void canals(String table) throws IOException {
     var canals = new ImportOptions();
     canals.links = files(table);
