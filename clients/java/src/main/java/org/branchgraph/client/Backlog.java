@@ -32,6 +32,12 @@ final class Backlog {
     return standing;
   }
 
+  /** No call is under way, so the next ones wait behind none of those that were late. */
+  void drained() {
+    late = false;
+    standing = false;
+  }
+
   /** Takes in some answers, by the shortest time that any of them took. */
   void answered(long now, long shortestWait) {
     if (!late) {

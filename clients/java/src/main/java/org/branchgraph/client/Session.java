@@ -314,6 +314,9 @@ final class Session extends ClientCall.Listener<Answers> {
     if (shortestWait != Long.MAX_VALUE) {
       backlog.answered(heardAt, Math.max(shortestWait, MILLISECONDS.toNanos(answers.queuedMillis)));
     }
+    if (calls.get() == 0) {
+      backlog.drained();
+    }
   }
 
   private void tick() {

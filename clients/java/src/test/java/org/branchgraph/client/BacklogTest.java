@@ -42,6 +42,15 @@ class BacklogTest {
     assertThat(standsAt(6000, 1500)).isTrue();
   }
 
+  @Test
+  void aQueueThatHasEmptiedIsForgotten() {
+    assertThat(standsAt(5000, 400)).isFalse();
+    assertThat(standsAt(6000, 900)).isTrue();
+    backlog.drained();
+    assertThat(backlog.isStanding()).isFalse();
+    assertThat(standsAt(21_000, 400)).isFalse();
+  }
+
   private boolean standsAt(long millis, long waitMillis) {
     backlog.answered(millis * 1_000_000, waitMillis * 1_000_000);
     return backlog.isStanding();
