@@ -326,7 +326,7 @@ final class EntityPlanner {
   }
 
   private void write(Subject subject, Edit edit) {
-    if (edit.hasPut() && subject.sheets.stream().anyMatch(Sheet::tiesLinksToRows)) {
+    if (edit.hasPut() && subject.sheets.stream().anyMatch(Sheet::isRiver)) {
       plan.reachChanges.add(Fact.ofReach(subject.id, edit));
       return;
     }

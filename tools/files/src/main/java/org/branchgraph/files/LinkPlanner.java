@@ -123,7 +123,7 @@ final class LinkPlanner {
       boolean keyless = row.fact.tag() == Tag.KEYLESS;
       // Equal rows of a table of links are parallel links. A reach's repeated row is the same
       // reach.
-      boolean once = !keyless || staging.sheet(row.fact).file.kind() == Kind.BOTH;
+      boolean once = !keyless || staging.sheet(row.fact).isRiver();
       Link earlier = once ? seen.putIfAbsent(keyless ? link.props() : link.key(), link) : null;
       if (earlier == null) {
         plan.links.increment();

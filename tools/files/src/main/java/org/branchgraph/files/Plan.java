@@ -127,7 +127,7 @@ final class Plan {
 
   /** Plans edits to a link of a row. A first import has no reach to keep consistent. */
   void addForRow(Fact row, Link link, Sorter otherwise, Edit... edits) {
-    if (staging.sheet(row).tiesLinksToRows() && existingEntities.sum() > 0) {
+    if (staging.sheet(row).isRiver() && existingEntities.sum() > 0) {
       reachChanges.add(Fact.ofReach(staging.reachOf(row, link), edits));
     } else {
       otherwise.add(Fact.of(Fact.place(link), edits));

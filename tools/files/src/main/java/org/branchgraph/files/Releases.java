@@ -53,8 +53,7 @@ final class Releases {
 
   /** Takes the props that a stored entity has after the import. */
   void noteChange(Entity stored, Map<String, Object> after) {
-    if (staging.options.existing.replaces()
-        || staging.sheets.stream().noneMatch(sheet -> sheet.file.kind() == Kind.BOTH)) {
+    if (staging.options.existing.replaces() || staging.sheets.stream().noneMatch(Sheet::isRiver)) {
       return;
     }
     Map<String, Object> before = stored.props();

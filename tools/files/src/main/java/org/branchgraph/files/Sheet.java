@@ -113,6 +113,11 @@ final class Sheet {
         || (linkColumns.containsKey(Role.KEY) && propNaming(Role.KEY).isEmpty());
   }
 
+  /** Whether each row is an entity, and also its links. */
+  boolean isRiver() {
+    return file.kind() == Kind.BOTH;
+  }
+
   /** Whether the row's entity is this end of the row's link. */
   boolean isOwnEnd(Role end) {
     Column column = linkColumns.get(end);
@@ -132,12 +137,12 @@ final class Sheet {
 
   /** Whether a row's entity stands for a link between two others, as a reach between junctions. */
   boolean joinsOthers() {
-    return file.kind() == Kind.BOTH && !isOwnEnd(Role.SOURCE) && !isOwnEnd(Role.TARGET);
+    return isRiver() && !isOwnEnd(Role.SOURCE) && !isOwnEnd(Role.TARGET);
   }
 
   /** Whether a row's entity can be told from its link. */
   boolean tiesLinksToRows() {
-    return file.kind() == Kind.BOTH && !(joinsOthers() && linkColumns.containsKey(Role.KEY));
+    return isRiver() && !(joinsOthers() && linkColumns.containsKey(Role.KEY));
   }
 
   String reachOf(Link link) {
@@ -158,7 +163,7 @@ final class Sheet {
 
   /** Earlier releases copied a river table's columns onto its links. */
   boolean mayHaveGivenLinks(String prop) {
-    return links.covers(prop) || (file.kind() == Kind.BOTH && entities.covers(prop));
+    return links.covers(prop) || (isRiver() && entities.covers(prop));
   }
 
   /** Returns whether the column names a link's end, key or type. */

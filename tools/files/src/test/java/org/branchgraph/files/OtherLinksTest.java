@@ -190,6 +190,21 @@ class OtherLinksTest extends RiverTables {
   }
 
   @Test
+  void aKeyedReachBetweenJunctionsChangesItsLinksTypeInOneCommit() throws IOException {
+    options.sourceColumn = "from";
+    options.linkTypeColumn = "kind";
+    options.existing = Existing.UPDATE;
+    String table = "id,from,to,key,kind\nr,a,b,k,%s\ns,b,c,l,river\nt,c,d,m,canal\n";
+    river(table.formatted("river"));
+    options.entities = options.links = files(table.formatted("canal"));
+    while (graph.load(options, 1) > 0) {
+      assertThat(links()).hasSize(3);
+    }
+
+    assertThat(links()).containsExactly("a canal b k", "b river c l", "c canal d m");
+  }
+
+  @Test
   void ofAnEarlierReleasesParallelReachesTheRightOneMoves() throws IOException {
     for (String reach : List.of("r", "s")) {
       graph.put(reach, "", Map.of("source", "a", "target", "b"));
