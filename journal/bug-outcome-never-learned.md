@@ -13,4 +13,7 @@ Long searches are batched apart from short ones. An empty parent stays for as lo
 
 **Cost.** Up to 16,384 kept answers for each leader. Empty shards stay for the retention.
 
+**A split gives no wrong answer.** That was suspected, and a model read the code for it and found none. A refusal is logged before the split, and so copied to the child, or is sent on to the child.
+No prepare is open across a split, every edit makes its anchor's shard take part, and shards' ids are never used again. `questionsThatRaceCommitsAndSplits…` asks through four generations of shards while commits are under way.
+
 **Tests.** `ResolveTest`.

@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -88,6 +90,56 @@ class ResolveTest {
 
           assertThat(tx.resolve()).isEqualTo(stamp);
         });
+  }
+
+  @Test
+  void questionsThatRaceCommitsAndSplitsOfTheirShardsGetTheTruth() {
+    Stage.play(
+        stage -> {
+          stage.world.network().setDelay(1, 30);
+          Promise<Done> splits = stage.world.start(() -> splitAgainAndAgain(stage));
+          List<Promise<Asked>> commits = new ArrayList<>();
+          while (!splits.isDone()) {
+            String prop = "p" + commits.size();
+            commits.add(stage.world.lane().spawn(() -> askWhileItCommits(stage, prop)));
+            stage.world.sleep(stage.world.random().nextLong(40));
+          }
+          splits.await();
+
+          List<Asked> all = Promise.awaitAll(commits);
+          for (Asked each : all) {
+            assertThat(each.tx.resolve()).isEqualTo(each.answer);
+            assertThat(stage.main.<Long>read(tx -> tx.number(stage.left, each.prop)))
+                .isEqualTo(Long.signum(each.answer));
+          }
+          assertThat(all.stream().map(each -> Long.signum(each.answer))).contains(0, 1);
+        });
+  }
+
+  private record Asked(SimTransaction tx, String prop, long answer) {}
+
+  /** Each split moves the left entity to a child of the last one's shard. */
+  private static void splitAgainAndAgain(Stage stage) {
+    for (int below = 3; below >= 0; below--) {
+      stage.cluster.splitAt(Keys.position(stage.main.id(), Keys.header(stage.left)) - below);
+      stage.cluster.awaitHealthy();
+    }
+  }
+
+  private static Asked askWhileItCommits(Stage stage, String prop) {
+    SimTransaction tx = stage.via(2).weak();
+    tx.set(stage.left, Map.of(prop, 1));
+    if (stage.world.chance(0.5)) {
+      tx.set(stage.right, Map.of(prop, 1));
+    }
+    Promise<Long> commit = stage.attempt(tx::commit);
+    while (!tx.commitWasSent()) {
+      stage.world.sleep(1);
+    }
+    stage.world.sleep(stage.world.random().nextLong(20));
+    long answer = tx.resolve();
+    assertThat(commit.await()).isEqualTo(answer);
+    return new Asked(tx, prop, answer);
   }
 
   private static SimTransaction setBoth(Stage stage) {
