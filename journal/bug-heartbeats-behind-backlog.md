@@ -17,6 +17,7 @@ It stops once the lane is 5 s behind, and a lane that is stuck in one task sends
 Nine cold nodes and `bench` shared four cores with other work, and were offered 36,000 commits a second for 40 s. They made about 12,000 once warm, and refused the rest.
 In both runs `bench` ended on time with its checks passed, no node ended, and the cluster was healthy at once. But one or two times in a run, and four at worst, a lane still lost its two or three leaderships.
 I did not trace those. A thread that gets no processor for a second looks the same as a frozen one.
+`SlowNodesTest.leadersStayWhenTheOverloadAlsoKeepsOneFromItsCore` stages that guess, and is marked as expected to fail. Waiting longer for such a leader would slow every failover by as much.
 
 ## The trial on small heaps
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
@@ -21,6 +22,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContentionTest {
   private static final int ENTITIES = 300;
@@ -191,6 +193,34 @@ class ContentionTest {
           Promise.awaitAll(work);
 
           assertThat(millis.getLast()).isLessThan(500);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("each takes its turn for a few round trips, and only then may the next one read")
+  void transactionsThatComeFasterThanOneEntityServesThemAreNotRefused() {
+    Seeds.run(
+        1,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(3)).client().withTimeout(2000).branch("main");
+          main.write(tx -> tx.create("hot", "Account", Map.of("amount", 0)));
+          world.network().setDelay(2, 4);
+          List<Promise<Long>> work = new ArrayList<>();
+          List<ErrorCode> errors = new ArrayList<>();
+          for (int i = 0; i < 1000; i++) {
+            SimTransaction tx = main.strong();
+            Runnable raise =
+                () -> {
+                  raiseFirst(tx, List.of("hot"));
+                  tx.commit();
+                };
+            work.add(timed(world, () -> errors.add(ClientError.codeOf(raise))));
+            world.sleep(2);
+          }
+          Promise.awaitAll(work);
+
+          assertThat(errors.stream().filter(ErrorCode.UNAVAILABLE::equals).count()).isZero();
         });
   }
 

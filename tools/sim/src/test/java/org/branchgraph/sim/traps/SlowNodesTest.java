@@ -14,26 +14,40 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes are as slow as cold ones, and take commits on several shards of {@code main}. */
 class SlowNodesTest {
   private static final int MESSAGE_MICROS = 1500;
   private static final int FLOOD_SECONDS = 12;
   private static final int TIMEOUT_MILLIS = 5000;
+  private static final SimSpec SPEC =
+      SimSpec.of(6).withLanes(1).withShards(4, 1).withRules(rules -> rules.setBalance(false));
   private static final List<String> GAUGES =
       IntStream.range(0, 200).mapToObj(i -> "gauge/" + i).toList();
 
   @Test
   void thriceTheirCapacityAtOnceEndsInRefusalsAndTheLeadersStay() {
-    SimSpec spec =
-        SimSpec.of(6).withLanes(1).withShards(4, 1).withRules(rules -> rules.setBalance(false));
-    Seeds.run(2, world -> new Flood(SimCluster.start(world, spec)).play());
+    Seeds.run(2, world -> new Flood(SimCluster.start(world, SPEC)).play());
+  }
+
+  @Test
+  @ExpectedToFail("a leader that gets no processor for a second or two looks like a frozen one")
+  void leadersStayWhenTheOverloadAlsoKeepsOneFromItsCore() {
+    Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).starveALeader());
+  }
+
+  @Test
+  @ExpectedToFail("the others have no time to spare for its work, nor for what piles up meanwhile")
+  void nothingIsRefusedWhenALeaderIsKilledAtTheirCapacity() {
+    Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).killALeader());
   }
 
   private static final class Flood {
@@ -62,17 +76,7 @@ class SlowNodesTest {
     void play() {
       List<String> leaders = leaders();
       int capacity = capacity();
-      committed = 0;
-      List<Promise<Done>> commits = new ArrayList<>();
-      long began = world.millis();
-      for (long millis = 0; millis < FLOOD_SECONDS * 1000; millis = world.millis() - began) {
-        while (commits.size() < millis * 3 * capacity / 1000) {
-          commits.add(world.start(this::commit));
-        }
-        world.sleep(1);
-      }
-      int duringFlood = committed;
-      Promise.awaitAll(commits);
+      int duringFlood = offer(3 * capacity);
 
       assertThat(duringFlood).isGreaterThan(FLOOD_SECONDS * capacity * 8 / 10);
       assertThat(errors.elementSet()).containsExactly(ErrorCode.UNAVAILABLE);
@@ -81,6 +85,53 @@ class SlowNodesTest {
       assertThat(world.millis() - ended).isLessThan(500);
       assertThat(leaders()).isEqualTo(leaders);
       assertThat(cluster.problems()).isEmpty();
+    }
+
+    void starveALeader() {
+      int capacity = capacity();
+      SimNode leader = cluster.leaderOf(1);
+      Promise<Done> flood = world.start(() -> offer(3 * capacity));
+      world.sleep(2000);
+      leader.pause();
+      world.sleep(2000);
+      leader.resume();
+
+      assertThat(cluster.leaderOf(1)).isSameAs(leader);
+      flood.await();
+    }
+
+    /** Its successor is slower still until it has warmed up to the work. */
+    void killALeader() {
+      SimNode leader = cluster.leaderOf(1);
+      clients.remove(cluster.nodes().indexOf(leader));
+      int rate = capacity();
+      Promise<Done> load = world.start(() -> offer(rate));
+      world.sleep(3000);
+      assertThat(errors.entrySet()).as("before the kill").isEmpty();
+
+      leader.crash();
+      SimNode successor = cluster.leaderOf(1);
+      successor.host().setMessageMicros(3 * MESSAGE_MICROS);
+      world.sleep(4000);
+      successor.host().setMessageMicros(MESSAGE_MICROS);
+      load.await();
+      assertThat(errors.entrySet()).isEmpty();
+    }
+
+    /** Waits for all its commits, and returns how many were made while the load lasted. */
+    private int offer(int perSecond) {
+      committed = 0;
+      List<Promise<Done>> commits = new ArrayList<>();
+      long began = world.millis();
+      for (long millis = 0; millis < FLOOD_SECONDS * 1000; millis = world.millis() - began) {
+        while (commits.size() < millis * perSecond / 1000) {
+          commits.add(world.start(this::commit));
+        }
+        world.sleep(1);
+      }
+      int duringFlood = committed;
+      Promise.awaitAll(commits);
+      return duringFlood;
     }
 
     /** Commits a second, from clients that wait. */
