@@ -19,7 +19,17 @@ The test allows these. It once allowed the heir a conflict fewer too, where the 
 
 **Garbage that a study merged.** One of 1,000 fresh seeds had a `type` conflict in the original alone. The study had merged a collected entity's remains from its mirror, the original had pruned them from the base, and then used the id again.
 `garbageThatAStudyMergedFromAMirrorConflictsWithNoNewEntity` stages that. It failed before syncs carried bases and pruning spared more for partners, and passes since. I did not find out which of the two cured it.
-**It is still open where the study merged a scenario**, as seed 840028 showed, one of another 1,000. The base is then read from the original's own layers, which lack the remains, so both sides seem to have made the id.
-That is a conflict too many, and loses nothing. `garbageThatAStudyMergedFromAScenario…` is marked as expected to fail.
+
+**Where the study merged a scenario** it stayed, as seed 840028 showed, one of another 1,000. The base is then read from the original's own layers, which lack the remains, so both sides seemed to have made the id.
+A merge gives the remains that it hands on its own stamp, so they no longer show that their sweep lay in the common past. But they must come from there if the other side holds every snapshot that this side has merged.
+`Bygones` now leaves them out in that case, if no base has the id and the other side has it live. That costs a look-up of each such header on both sides, and for a disputed id a read of one side's markers.
+A limited merge leaves no marker, so garbage that one brought from a third branch passes for common too, and conflicts with no new entity.
+
+**Still open** is a study that has also merged a branch that the other side lacks. The remains may then be that branch's own entity, which is a true conflict. It is a conflict too many otherwise, and loses nothing.
+`norDoesItIfTheStudyHasMergedAnotherStudyToo` is marked as expected to fail. These ways out were weighed and not built:
+
+- Ignoring all handed-on remains under a new entity would silently take two entities for one, once the third branch's live copy is merged.
+- Having `main` keep the remains that it has sent would keep all of its garbage for as long as any partner has an older study.
+- Remains could name their sweep's branch and stamp, but that is a new format for folders and sync files.
 
 **Tests.** `RoundTripTest` and `RestoredMergesTest`.

@@ -1,6 +1,7 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
@@ -23,8 +25,10 @@ import org.branchgraph.core.graph.Version;
  *
  * @param partedAt the sides descend from the bases up to this stamp. A later sweep may have passed
  *     a side by
+ * @param mergedInCommon whether the other side holds all that this one has merged
  */
-record Bygones(List<Side> bases, Side source, Side target, long partedAt) {
+record Bygones(
+    List<Side> bases, Side source, Side target, long partedAt, Predicate<Side> mergedInCommon) {
   /** Takes remains of bodies. */
   Set<ByteString> among(List<Version> remains) {
     List<Version> old =
@@ -41,7 +45,37 @@ record Bygones(List<Side> bases, Side source, Side target, long partedAt) {
         .map(Version::getKey)
         .filter(key -> remade.contains(Keys.entity(key)))
         .forEach(bygone::add);
+    List<Version> handedOn = remains.stream().filter(Bygones::isHandedOn).toList();
+    Set<String> replaced = replacedSincePruning(handedOn);
+    handedOn.stream()
+        .map(Version::getKey)
+        .filter(key -> replaced.contains(Keys.entity(key)))
+        .forEach(bygone::add);
     return bygone;
+  }
+
+  /**
+   * Remains that a merge has handed on have its stamp, and not the sweep's. They are from the
+   * common past all the same if every such merge is, and then the bases lack them only for pruning.
+   * Finds those whose id the other side has used again.
+   */
+  private Set<String> replacedSincePruning(List<Version> handedOn) {
+    Set<String> ids = new HashSet<>(Lists.transform(handedOn, each -> Keys.entity(each.getKey())));
+    Function<String, Version> inSource = stored(source, ids, Keys::header);
+    Function<String, Version> inTarget = stored(target, ids, Keys::header);
+    ids.removeIf(id -> inSource.apply(id).hasValue() == inTarget.apply(id).hasValue());
+    for (Side base : bases) {
+      ids.retainAll(Set.copyOf(base.missing(ids)));
+    }
+    ids.removeIf(
+        id ->
+            !(isHandedOn(inSource.apply(id)) && mergedInCommon.test(source))
+                && !(isHandedOn(inTarget.apply(id)) && mergedInCommon.test(target)));
+    return ids;
+  }
+
+  private static boolean isHandedOn(Version version) {
+    return Remains.areIn(version) && Remains.writtenAt(version) == 0;
   }
 
   /** Otherwise the snapshots that still have them would seem to differ from the others. */

@@ -3,6 +3,7 @@ package org.branchgraph.core.merge;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -242,12 +243,7 @@ final class Merge {
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
-    List<Side> storedBases = views.stream().map(view -> stored(() -> view)).toList();
-    long partedAt =
-        new Ancestry(gateway, deadline)
-            .partedAt(Stream.concat(views.stream(), Stream.of(source, targetRead.get())).toList());
-    uncollected.ignore(
-        new Bygones(storedBases, stored(() -> source), stored(targetRead), partedAt)::among);
+    uncollected.ignore(bygones(source, views)::among);
     Absences inSource = absences(side(() -> source), () -> source, views);
     Absences inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =
@@ -314,6 +310,28 @@ final class Merge {
       }
     }
     return edits;
+  }
+
+  private Bygones bygones(View source, List<View> bases) {
+    Ancestry ancestry = new Ancestry(gateway, deadline);
+    View into = targetRead.get();
+    Side ours = stored(() -> source);
+    Side theirs = stored(targetRead);
+    Map<Side, Boolean> inCommon = new HashMap<>();
+    return new Bygones(
+        bases.stream().map(view -> stored(() -> view)).toList(),
+        ours,
+        theirs,
+        ancestry.partedAt(Stream.concat(bases.stream(), Stream.of(source, into)).toList()),
+        side -> {
+          // Reading waits, and so cannot be done inside the map.
+          if (!inCommon.containsKey(side)) {
+            View other = side.equals(ours) ? into : source;
+            inCommon.put(
+                side, ancestry.holdsAllMergedBy(side, other, Side.of(gateway, other, deadline)));
+          }
+          return inCommon.getOrDefault(side, false);
+        });
   }
 
   private Absences absences(Side side, Supplier<View> view, List<View> bases) {

@@ -6,7 +6,9 @@ import static org.branchgraph.sim.sync.History.play;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
+import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,48 +171,88 @@ class RestoredMergesTest {
 
   @Test
   void garbageThatAStudyMergedFromAMirrorConflictsWithNoNewEntity() {
-    useIdAgainAfterAStudyMerged("main");
+    useIdAgainAfterAStudyMerged("main", lab -> {});
   }
 
   @Test
-  @ExpectedToFail("the base is read from the scenario itself, below which the remains are pruned")
   void garbageThatAStudyMergedFromAScenarioConflictsWithNoNewEntity() {
-    useIdAgainAfterAStudyMerged("wet");
+    useIdAgainAfterAStudyMerged("wet", lab -> {});
   }
 
-  private static void useIdAgainAfterAStudyMerged(String branch) {
+  @Test
+  @ExpectedToFail("the remains may as well be those of an entity that the other study made")
+  void norDoesItIfTheStudyHasMergedAnotherStudyToo() {
+    useIdAgainAfterAStudyMerged(
+        "wet",
+        lab -> {
+          lab.fork("basin/main", "other");
+          lab.set("other", "r1", 7);
+          lab.merge("other", "study");
+        });
+  }
+
+  @Test
+  void garbageThatAThirdBranchMadeStillConflictsWithANewEntity() {
     play(
         1,
         home -> {
-          Site site = home.site;
+          home.fork("main", "study");
+          home.fork("main", "other");
+          collectDam(home.site, "other");
+          home.merge("other", "study");
+          makeWeir(home.site);
+
+          assertThat(conflicts(home, "study", "main"))
+              .extracting(MergeConflict::getKind)
+              .containsExactly("type");
+        });
+  }
+
+  private static void useIdAgainAfterAStudyMerged(String branch, Consumer<History> thenInLab) {
+    play(
+        1,
+        home -> {
           History lab = home.another("lab");
           home.sync("main", lab, "basin");
           lab.fork("basin/main", "study");
-          site.branch("main").write(tx -> tx.create("dam", "Dam", Map.of()));
-          while (site.graph("main").entities().containsKey("dam")) {
-            site.world.sleep(1000);
-            site.client.collect(false);
-          }
+          collectDam(home.site, "main");
           if (!branch.equals("main")) {
             home.fork("main", branch);
             home.set(branch, "r0", 7);
           }
           home.sync(branch, lab, "basin");
           lab.merge("basin/" + branch, "study");
+          thenInLab.accept(lab);
           if (!branch.equals("main")) {
             home.merge(branch, "main");
           }
           home.age();
-          site.branch("main")
-              .write(
-                  tx -> {
-                    tx.create("dam", "Weir", Map.of());
-                    tx.link("root", "has", "dam");
-                  });
+          makeWeir(home.site);
           lab.sync("study", home, "lab");
 
           assertThat(conflicts(home, "lab/study", "main")).isEmpty();
+          Graph before = home.site.graph("main");
+          new Merges(home.site).merge("lab/study", "main");
+          assertThat(home.site.graph("main").only("dam"::equals))
+              .isEqualTo(before.only("dam"::equals));
         });
+  }
+
+  private static void collectDam(Site site, String branch) {
+    site.branch(branch).write(tx -> tx.create("dam", "Dam", Map.of()));
+    while (site.graph(branch).entities().containsKey("dam")) {
+      site.world.sleep(1000);
+      site.client.collect(false);
+    }
+  }
+
+  private static void makeWeir(Site site) {
+    site.branch("main")
+        .write(
+            tx -> {
+              tx.create("dam", "Weir", Map.of());
+              tx.link("root", "has", "dam");
+            });
   }
 
   @Test
