@@ -8,7 +8,7 @@
 
 **Fix.** A reply also gives the stamp at which its shard's era began. A snapshot that has dropped back below it is taken again, or refused if something was read already. On a node that is cut off it gets the greatest age.
 
-**What it does not cover.** Only the shards that were read are asked. On a cluster whose shards stopped at different times, the stamp can still lack the last commits of a shard that ran for longer, until that shard's leader has made the clock leap. A read of that shard in the same transaction is refused. I did not reproduce this.
+Only the shards that were read are asked. The others are [another bug](bug-stamp-lacks-an-unread-shard.md).
 
 **Cost.** Such a read waits for its shards' leaders, as the documents said it would.
 

@@ -139,6 +139,7 @@ final class ShardSite implements Site {
         .setReadsPerSecond((float) meter.readRate);
     if (replica.isLeader()) {
       report.setTerm(status.getTerm()).addAllLagging(replica.log().lagging());
+      report.setEra(replica.era()).setEraStart(replica.eraStart());
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
         report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
       }

@@ -43,6 +43,7 @@ final class Steward {
     Plan plan = new Plan(census, lulls.current(), attendance.returning());
     attendance.take(census, plan);
     Absences.plan(census, attendance, plan, clock.now());
+    Eras.plan(census, plan, clock);
     Repairs.plan(census, attendance, plan);
     stragglers.plan(census, plan);
     outages.take(census);

@@ -174,6 +174,15 @@ public final class Replica implements StateMachine {
     return state.progress().getHorizon();
   }
 
+  public long era() {
+    return state.progress().getEra();
+  }
+
+  /** No commit of an earlier era lies above it. */
+  public long eraStart() {
+    return state.progress().getEraStart();
+  }
+
   public Load load() {
     return load;
   }

@@ -10,7 +10,10 @@ import java.util.List;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Resumption;
+import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -57,6 +60,9 @@ final class WeakSnapshot implements Snapshot {
   /** Looking ahead only saves work, so it does not wait for a failover. */
   private static final long LOOK_AHEAD_MILLIS = 100;
 
+  /** A shard that has not entered an era of this age is taken to be down. */
+  private static final long RESUMING_MAX = 15 * Stamps.SECOND;
+
   private final BranchReader layers;
   private final Clock clock;
   private final SnapshotFloor floor;
@@ -79,6 +85,7 @@ final class WeakSnapshot implements Snapshot {
   private boolean mayBeStale;
   private boolean stale;
   private boolean fromAnotherEra;
+  private boolean lacksShard;
   private long ageMillis;
   private boolean behindFence;
 
@@ -193,7 +200,7 @@ final class WeakSnapshot implements Snapshot {
     } else if (first && isPresent()) {
       views.branch(BranchRef.of(layers.branch()), deadline);
     }
-    fromAnotherEra |= !isOfThisEra(reply) && !isPresent();
+    fromAnotherEra |= (lacksShard || !isOfThisEra(reply)) && !isPresent();
     noteAge(reply.ahead());
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     long horizon = Math.max(reply.horizon(), layers.catalog().view().horizon());
@@ -227,7 +234,7 @@ final class WeakSnapshot implements Snapshot {
       if ((isOfThisEra(reply) && !tooOld) || mayBeStale || isPresent()) {
         return reply;
       }
-      Failure ageUnknown = UNAVAILABLE.because("the cluster's clock has just been set; try again");
+      Failure ageUnknown = clockJustSet();
       if (first && droppedBack) {
         stamp = 0;
         droppedBack = false;
@@ -258,9 +265,11 @@ final class WeakSnapshot implements Snapshot {
 
   private LayerPages ask(List<Span> spans, int limit, boolean content, Deadline deadline) {
     if (stamp == 0) {
+      takenAt = 0;
       // Until then its clock is as old as its disk, and would pass a stale stamp as recent.
       runningSince = clock.runningSince();
       era = clock.era();
+      requireShardsResumed(deadline);
       takenAt = clock.now();
     }
     long beforeMerge = stamp == 0 ? beforeMergeUnderWay(deadline) : 0;
@@ -288,6 +297,39 @@ final class WeakSnapshot implements Snapshot {
         ? reader.get(exact.id(), stamp, false, spans, limit, content, deadline)
         : reader.scan(
             exact.spec(limit, content).build(), spans, deadline, Router.Patience.IMPATIENT);
+  }
+
+  /** The stamp stands for all of the branch's shards, also for those that are never read. */
+  private void requireShardsResumed(Deadline deadline) {
+    lacksShard = false;
+    if (!layers.isWide() || passEraStart()) {
+      return;
+    } else if (clock.now() - era < RESUMING_MAX) {
+      throw UNAVAILABLE.because("the branch's shards have not all resumed yet; try again");
+    }
+    views.catchUp(freshOnly, deadline);
+    if (era != clock.era()) {
+      throw clockJustSet();
+    }
+    lacksShard = !passEraStart();
+    if (lacksShard && freshOnly) {
+      throw CUT_OFF.because("this node has not heard of all the branch's shards since a restart");
+    }
+  }
+
+  /** Keeps the stamp above the branch's commits of earlier eras. False if those are not known. */
+  private boolean passEraStart() {
+    CatalogView catalog = layers.catalog().view();
+    Resumption resumption = Resumptions.last(catalog);
+    if (resumption != null && Resumptions.covers(resumption, era, catalog, layers.id())) {
+      runningSince = Math.max(runningSince, resumption.getStart());
+      return true;
+    }
+    return resumption == null;
+  }
+
+  private static Failure clockJustSet() {
+    return UNAVAILABLE.because("the cluster's clock has just been set; try again");
   }
 
   /**

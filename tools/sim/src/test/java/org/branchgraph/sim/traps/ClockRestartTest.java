@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
@@ -89,6 +91,51 @@ class ClockRestartTest {
           }
           assertThat(Collections.min(Promise.awaitAll(snapshots))).isBetween(last, NONE - 1);
         });
+  }
+
+  @Test
+  void aSnapshotsStampHoldsTheCommitsOfAShardThatRanForLongerThanTheRest() {
+    Seeds.run(
+        8,
+        world -> {
+          SimSpec spec = SimSpec.of(9).withShards(2, 1).withRules(each -> each.setBalance(false));
+          SimCluster cluster = SimCluster.start(world, spec);
+          SimBranch main = cluster.client().branch("main");
+          String gauge = Stage.idIn(1 - (int) (Keys.hash(Keys.header("root")) >> 31), "gauge/");
+          List<SimNode> late = replicasOf(cluster, cluster.shardOf(main, gauge));
+          List<SimNode> early = cluster.nodes().stream().filter(n -> !late.contains(n)).toList();
+          SimBranch onLate = cluster.client(late.toArray(SimNode[]::new)).branch(main);
+          SimBranch onEarly = cluster.client(early.getFirst()).withTimeout(2000).branch(main);
+          world.sleep(5000);
+          early.forEach(node -> node.host().store().flush());
+          early.forEach(SimNode::crash);
+          world.sleep(60_000);
+          SimTransaction tx = onLate.weak();
+          tx.create(gauge, "Gauge", Map.of());
+          long last = tx.commit();
+          late.forEach(SimNode::crash);
+          world.sleep(10_000);
+          cluster.nodes().forEach(node -> node.host().setClockError(-3_600_000));
+          early.forEach(SimNode::start);
+          world.lane().schedule(25_000, () -> late.forEach(SimNode::start));
+
+          List<Promise<Long>> snapshots = new ArrayList<>();
+          for (int i = 0; i < 350; i++) {
+            world.sleep(100);
+            snapshots.add(world.lane().spawn(() -> freshSnapshot(onEarly)));
+            if (i == 200) {
+              assertThat(onEarly.weak().get("root"))
+                  .as("while the other shard is down")
+                  .isNotNull();
+            }
+          }
+          assertThat(Collections.min(Promise.awaitAll(snapshots))).isBetween(last, NONE - 1);
+        });
+  }
+
+  private static List<SimNode> replicasOf(SimCluster cluster, ShardStatus shard) {
+    List<String> names = shard.getReplicasList();
+    return cluster.nodes().stream().filter(node -> names.contains(node.name())).toList();
   }
 
   private static long freshSnapshot(SimBranch branch) {
