@@ -171,7 +171,7 @@ final class PassRun {
       long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     for (long expectedBytes = markBytes; ; ) {
       List<String> workers = chooseWorkers(expectedBytes);
-      try (Mark mark = new Mark(gateway, workers, old, alone)) {
+      try (Mark mark = new Mark(gateway, workers, old, alone, isDryRun())) {
         long began = lane.nanos();
         WorkerState state = mark.run(progress -> noteProgress(progress, report));
         report.setWorkers(workers.size()).setMarkSeconds(secondsSince(began));

@@ -203,7 +203,7 @@ final class LayerScan {
     long at = records.stage().getStamp();
     if (spec.getSuperseded() && at <= stamp) {
       // What a version supersedes may lie in the one place, and the version in the other.
-      throw Failure.Kind.UNAVAILABLE.because("a large commit is still being stored; try again");
+      throw Replica.draining();
     }
     Page pending =
         at <= Math.max(spec.getSince(), span.since())

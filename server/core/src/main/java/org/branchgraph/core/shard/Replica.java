@@ -266,6 +266,10 @@ public final class Replica implements StateMachine {
     return state.stages.committed(layer).stream().anyMatch(each -> each.stage().getStamp() > since);
   }
 
+  public static Failure draining() {
+    return Failure.Kind.UNAVAILABLE.because("a large commit is still being stored; try again");
+  }
+
   /** The stamp up to which the store itself has all that was committed, prepares aside. */
   public long drainedUntil() {
     return state.stages.committed(0).stream()

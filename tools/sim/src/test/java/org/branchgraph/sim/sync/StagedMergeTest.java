@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Pass;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Promise;
@@ -91,6 +92,28 @@ class StagedMergeTest {
           site.branch("main").write(tx -> IDS.forEach(id -> tx.unlink(id, "drains", "root")));
 
           assertThat(site.restoredAs("heir").graph("main")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
+  void dryRunListsNothingThatOnlyStagedLinksLeadTo() {
+    play(
+        site -> {
+          site.branch("wet")
+              .write(
+                  tx -> {
+                    for (String id : IDS) {
+                      tx.create("gauge/" + id, "Gauge", Map.of());
+                      tx.link(id, "has", "gauge/" + id);
+                    }
+                  });
+          merge(site);
+          site.world.sleep(2000);
+          Pass pass = site.client.collect(true);
+
+          assertThat(pass.getProblem()).isEmpty();
+          assertThat(pass.getUnreachableList()).isEmpty();
+          assertThat(pass.getGarbageList()).isEmpty();
         });
   }
 

@@ -45,7 +45,7 @@ public final class Mark implements AutoCloseable {
    * @param old versions above this stamp are young, and make their entities roots
    * @param alone the one branch to mark as if there were no others, or 0 for all
    */
-  public Mark(Gateway gateway, List<String> workers, long old, int alone) {
+  public Mark(Gateway gateway, List<String> workers, long old, int alone, boolean dryRun) {
     this.gateway = gateway;
     catalog = gateway.catalog().view();
     plan =
@@ -56,6 +56,7 @@ public final class Mark implements AutoCloseable {
             .setRecent(Math.max(old, gateway.clock().now() - LATENESS))
             .setCatalogVersion(catalog.version())
             .setAlone(alone)
+            .setDryRun(dryRun)
             .build();
   }
 

@@ -49,6 +49,9 @@ public final class ScanService {
   private ScanPage scan(Replica replica, ScanRequest request) {
     idle = gateway.lane().deadline(TIDY_MILLIS);
     Lineage branches = lineage(request.getPlan());
+    if (request.getPlan().getDryRun() && replica.isDraining(0, 0)) {
+      throw Replica.draining();
+    }
     ScanCache cache = cache(replica, request.getPlan().getId());
     EarlierScan earlier = cache.earlier();
     replica.requireHolds(ScanRanges.start(request));
