@@ -3,7 +3,10 @@ package org.branchgraph.core.catalog;
 import java.util.Map;
 import org.branchgraph.core.graph.Keys;
 
-/** Keeps syncs from building on what a revival may have taken from this cluster's mirrors. */
+/**
+ * Keeps syncs and merges from building on what a revival may have taken from this cluster's
+ * mirrors.
+ */
 public final class RevivedMirrors {
   private final CatalogView catalog;
   private final Map<Shard, Long> kept;
@@ -29,9 +32,25 @@ public final class RevivedMirrors {
         if (incomplete && copy.getName().isEmpty() && copy.getDeletedAt() == 0) {
           marked.setDeletedAt(now);
         }
+        if (incomplete) {
+          marked.setWholeUntil(revived.wholeUntil(copy));
+        }
         update.put(marked.setIncomplete(incomplete || copy.getIncomplete()));
       }
     }
+  }
+
+  /** Whether a revival may have taken records from the copy's snapshot at this stamp. */
+  public static boolean isDamaged(Branch copy, long stamp) {
+    return copy.getIncomplete() && stamp > copy.getWholeUntil();
+  }
+
+  private long wholeUntil(Branch copy) {
+    return copy.getPublishedList().stream()
+        .filter(each -> !mayLack(copy, each.getSettledAt()) && !isDamaged(copy, each.getStamp()))
+        .mapToLong(Published::getStamp)
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -53,7 +53,7 @@ final class MergeBase {
     this.source = source;
     this.target = target;
     descents = new Descents(catalog);
-    stored = new StoredSnapshots(catalog, source);
+    stored = new StoredSnapshots(catalog, source, target);
   }
 
   /** Given what the source and the target hold of each branch. */

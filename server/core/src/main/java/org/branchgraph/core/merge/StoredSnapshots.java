@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Descents;
@@ -25,14 +26,16 @@ final class StoredSnapshots {
   private final Descents descents;
   private final Retained retained;
   private final View near;
+  private final View far;
   private final Supplier<ListMultimap<GlobalBranch, Branch>> copies =
       Suppliers.memoize(this::findCopies);
   private final Map<GlobalSnapshot, Optional<View>> found = new HashMap<>();
 
-  /** The given view's layers come first, since what two views share need not be compared. */
-  StoredSnapshots(CatalogView catalog, View near) {
+  /** The near side's layers come first, since what two views share need not be compared. */
+  StoredSnapshots(CatalogView catalog, View near, View far) {
     this.catalog = catalog;
     this.near = near;
+    this.far = far;
     descents = new Descents(catalog);
     retained = new Retained(catalog);
   }
@@ -72,7 +75,18 @@ final class StoredSnapshots {
   private Stream<View> named(GlobalSnapshot snapshot) {
     return branchesOf(snapshot)
         .filter(branch -> holds(branch, snapshot.getStamp()))
+        .filter(branch -> isAsTheSidesHadIt(branch, snapshot.getStamp()))
         .map(branch -> Snapshots.view(catalog, branch, snapshot.getStamp()));
+  }
+
+  /**
+   * A side that stands on a damaged snapshot lacks the same records. One that merged it has them.
+   */
+  private boolean isAsTheSidesHadIt(Branch branch, long stamp) {
+    return !RevivedMirrors.isDamaged(branch, stamp)
+        || Stream.of(near, far)
+            .flatMap(side -> side.layers().stream())
+            .anyMatch(layer -> layer.id() == branch.getId() && layer.stamp() == stamp);
   }
 
   private Stream<Branch> branchesOf(GlobalSnapshot snapshot) {

@@ -1,9 +1,11 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sync builds on nothing that the partner may have lost in a revival. */
+/** A sync or merge builds on nothing that the partner may have lost in a revival. */
 class RevivedPartnerTest {
   private static final SimSpec SPEC = SimSpec.of(3).withRules(rules -> rules.setBalance(false));
 
@@ -81,6 +83,47 @@ class RevivedPartnerTest {
 
           pair.sync(0, "main");
           pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void snapshotThatMayHaveLostRecordsIsNoBaseForAStudyThatMergedIt() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Consumer<String> mergeInto =
+              study -> History.send(pair.target, History.request("origin/main", study));
+          pair.source.populate("main", "r", 3);
+          pair.sync(0, "main");
+          // Only the mirror's shard is to lose anything.
+          int mirror = pair.target.branch("origin/main").id();
+          for (long edge : List.of(Keys.firstPosition(mirror), Keys.firstPosition(mirror + 1))) {
+            if (pair.target.cluster.shardAt(edge).getFrom() != edge) {
+              pair.target.cluster.splitAt(edge);
+              pair.target.cluster.awaitHealthy();
+            }
+          }
+          List.of("early", "late").forEach(pair.target.branch("origin/main")::fork);
+          pair.source.populate("main", "weir", 1);
+          pair.sync(0, "main");
+          mergeInto.accept("early");
+          pair.source.populate("main", "dam", 1);
+          loseAtPartner(
+              pair,
+              false,
+              () -> {
+                pair.sync(0, "main");
+                mergeInto.accept("late");
+              });
+          assertThat(pair.target.graph("late").entities()).containsKey("dam0");
+          pair.source.remove("main", "dam0");
+          pair.sync(0, "main");
+
+          assertThatThrownBy(() -> mergeInto.accept("late"))
+              .hasMessageContaining("no longer stored");
+          mergeInto.accept("early");
+          assertThat(pair.target.graph("early")).isEqualTo(pair.source.graph("main"));
         });
   }
 
