@@ -11,4 +11,6 @@ An idle node keeps a segment for half an hour or more, and a power cut starts al
 
 **Cost.** Up to 8 MiB read in 10 s. After damage, a laggard may need a snapshot. The read goes through the page cache, as the store's scrub does.
 
+**Ruled out.** A reader suspected that the scrub halts a node on a damaged entry which is not in memory, as after a restart. An applied entry is dropped by the two rounds without being read. One that is still needed counts as damage to the log, as it must.
+
 **Test.** `LogScrubTest`.

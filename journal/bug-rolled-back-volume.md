@@ -11,8 +11,7 @@ Found by a model, testing independently. With its witness cut off, a node whose 
 Waiting only after a reboot does not help, since a power cut is one too. Nor does a mark of a clean stop, which a snapshot of a stopped machine has. What can be told apart is a witness that is slow to start,
 and [that is now waited for](bug-lost-majority-returns.md) (`LastCopyTest.aMachineThatIsRolledBackWholeWaitsForAWitnessThatIsSlowToStart`).
 
-When the witness returns, it halts and leaves its data in place. By my reading it erases its replica instead if the cluster has replaced it meanwhile, since it cannot tell that from any other removal.
-That needs a spare node which shares no shard with the one that was rolled back. I did not show it: on four nodes, a peer found the old disk out.
+When the witness returns, it halts and leaves its data in place, [also if the cluster has replaced it meanwhile](bug-replaced-witness-erases.md).
 
 **Cost.** One more store to a mapped page for each sync, and the option `--notes-dir`.
 

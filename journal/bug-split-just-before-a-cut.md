@@ -8,6 +8,8 @@
 
 **Fix.** One that meets a split while the catalog is out of reach looks among its own node's replicas (`UnlistedShards`). Only reads are routed by that, and only until the catalog is back.
 
-**Still open.** A node that holds no replica of the child cannot find it, and commits on the child wait for the catalog. Both need the catalog to be lost in the moment between a split and its row. They were read in the code, and not shown.
+**Still open.** A node that holds no replica of the child cannot find it, and commits on the child wait for the catalog. Both need the catalog to be lost in the moment between a split and its row. `UnlistedSplitTest` shows the commits, and is marked.
+
+Routing commits as reads are routed would be unsafe. Other shards settle a prepare by asking its participants, so one that cannot find the child would keep its locks, and the stall would spread. A fix would have prepares carry their participants' members, and resolving follow splits without the catalog.
 
 **Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`.

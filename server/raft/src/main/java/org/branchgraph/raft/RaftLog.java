@@ -163,6 +163,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public Promise<Done> takeLeave() {
+    return member.takeLeave();
+  }
+
+  @Override
   public Promise<Done> destroy() {
     if (destroyed == null) {
       destroyed =

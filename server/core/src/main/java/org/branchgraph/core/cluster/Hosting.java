@@ -5,8 +5,10 @@ import static org.branchgraph.core.runtime.Done.DONE;
 
 import com.google.protobuf.Empty;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -55,6 +57,7 @@ final class Hosting {
   private final Vacancies vacancies;
   private final Set<Integer> open = new HashSet<>();
   private final Set<Integer> underRepair = new TreeSet<>();
+  private final Map<Integer, Promise<Done>> farewells = new HashMap<>();
   private final Batcher<Done, Done> rounds;
 
   /** Counts splits applied and revivals, whose groups must be flushed before they open. */
@@ -185,14 +188,18 @@ final class Hosting {
     // Until the catalog has this disk, its new members are meant for another.
     boolean registered = Roster.row(view, self).getDisk() == disk;
     boolean behind = !registered;
-    followHistory(view);
+    List<Tenancy> kept = followHistory(view);
     for (Tenancy tenancy : tenancies.all()) {
       Shard row = Groups.get(view, tenancy.getGroup());
       if (open.contains(tenancy.getGroup()) && row != null && isRevivedFrom(row, tenancy)) {
         revive(tenancy, row);
         behind = true;
       } else if (open.contains(tenancy.getGroup()) && isUnwanted(view, tenancy)) {
-        destroy(tenancy);
+        if (kept.contains(tenancy) || hasTakenLeave(tenancy.getGroup())) {
+          destroy(tenancy);
+        } else {
+          behind = true;
+        }
       } else if (open.contains(tenancy.getGroup())) {
         behind |= !followSplits(view, tenancy);
       }
@@ -215,7 +222,8 @@ final class Hosting {
     return DONE;
   }
 
-  private void followHistory(CatalogView view) {
+  /** Returns the replicas of which it has set a copy aside. */
+  private List<Tenancy> followHistory(CatalogView view) {
     History current = History.of(view);
     long known = history == null ? 0 : history.revivals();
     List<Tenancy> outlived =
@@ -229,6 +237,7 @@ final class Hosting {
       setAside.note(current);
       history = current;
     }
+    return outlived;
   }
 
   /**
@@ -323,6 +332,18 @@ final class Hosting {
         .await();
   }
 
+  /** Does not wait, since a voter that is down would hold up all other replicas. */
+  private boolean hasTakenLeave(int group) {
+    Promise<Done> farewell = farewells.get(group);
+    if (farewell == null) {
+      Site site = sites.apply(group);
+      farewell = lane.on(site.lane(), () -> site.log(group).takeLeave().await());
+      farewells.put(group, farewell);
+      farewell.onDone(unused -> reconcileSoon());
+    }
+    return farewell.isDone();
+  }
+
   private void destroy(Tenancy tenancy) {
     close(tenancy.getGroup());
     tenancies.remove(tenancy);
@@ -341,6 +362,7 @@ final class Hosting {
             })
         .await();
     open.remove(group);
+    farewells.remove(group);
   }
 
   /** Returns whether the replica has come as far with splits as the catalog. */

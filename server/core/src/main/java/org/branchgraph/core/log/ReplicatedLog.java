@@ -70,6 +70,12 @@ public interface ReplicatedLog {
 
   Promise<Done> transferLeadership(Member member);
 
+  /**
+   * For a member that has been removed. Ends once the others have had the chance to find that it
+   * holds writes which they have forgotten. If they do, it never ends, and the node halts.
+   */
+  Promise<Done> takeLeave();
+
   /** Stops this member and erases its log. The machine gets no further calls. */
   Promise<Done> destroy();
 }

@@ -1,17 +1,23 @@
 package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.control.Checks.awaitSettled;
 import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -122,6 +128,55 @@ class LastCopyTest {
 
           assertWhole(cluster);
         });
+  }
+
+  @Test
+  void aWitnessThatWasReplacedAfterARollbackHaltsWithItsCommits() {
+    Seeds.forEach(
+        16,
+        seed -> {
+          List<SimNode> witness = new ArrayList<>();
+          assertThatThrownBy(() -> World.run(seed, world -> replaceAWitness(world, witness::add)))
+              .hasMessageContaining("writes that only this node holds");
+
+          List<byte[]> values = new ArrayList<>();
+          KeyRange records = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
+          witness.getFirst().host().store().forEachValue(records, values::add);
+          assertThat(values).hasSizeGreaterThan(ENTITIES);
+        });
+  }
+
+  private static void replaceAWitness(World world, Consumer<SimNode> onReturn) {
+    SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+    SimNode witness = cluster.node(1);
+    cluster.node(2).crash();
+    Runnable restore = cluster.node(0).host().backUp();
+    create(cluster.client().branch("main"), "e", ENTITIES);
+    world.sleep(2000);
+    witness.host().store().flush();
+    boolean cutOff = world.seed() % 2 == 0;
+    if (cutOff) {
+      cluster.isolate(List.of(witness));
+    } else {
+      witness.crash();
+    }
+    restore.run();
+    cluster.node(0).host().folder().renew();
+    cluster.replication().forgetHistory();
+    List.of(cluster.node(0), cluster.node(2)).forEach(SimNode::start);
+    SimNode spare = cluster.addNode();
+    if (cutOff) {
+      cluster.isolate(List.of(witness));
+    }
+    world.await("the spare", 120_000, spare::isReady);
+    world.sleep(cluster.spec().rules().getAbsentAfterMillis() + 120_000);
+    assertThat(Roster.present(spare.gateway().catalog().view())).doesNotContain(witness.address());
+
+    onReturn.accept(witness);
+    cluster.replication().forgetHistory();
+    world.network().heal();
+    witness.start();
+    world.sleep(60_000);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,7 +31,9 @@ class LogScrubTest {
 
           // In the header, or in the first batch.
           List<String> rotten =
-              founders.stream().map(host -> rot(host, world.random().nextInt(60))).toList();
+              founders.stream()
+                  .map(host -> rot(host, newestSegment(host), world.random().nextInt(60)))
+                  .toList();
           world.sleep(60_000);
 
           for (int i = 0; i < founders.size(); i++) {
@@ -63,7 +66,8 @@ class LogScrubTest {
           leader.lane.execute(() -> leader.log.propose(leader.term, text));
           world.sleep(2000);
 
-          String rotten = rot(alone, world.seed() % 2 == 0 ? 0 : offsetOf(text, alone));
+          String rotten = newestSegment(alone);
+          rot(alone, rotten, world.seed() % 2 == 0 ? 0 : offsetOf(text, alone, rotten));
           world.sleep(60_000);
 
           assertThat(alone.folder().durableNames()).doesNotContain(rotten);
@@ -75,9 +79,41 @@ class LogScrubTest {
         });
   }
 
-  private static int offsetOf(byte[] text, Host host) {
+  @Test
+  void anAppliedEntryThatRotsAfterARestartIsNotReadAgain() {
+    Seeds.run(
+        12,
+        world -> {
+          Group group = new Group(world);
+          List<Host> founders = group.hosts.subList(0, 3);
+          group.replication.setCheckpointMillisMax(Long.MAX_VALUE / 1_000_000);
+          founders.forEach(Host::crash);
+          group.heal(founders);
+          group.demandProgress(5000);
+          group.quiet = true;
+          world.sleep(2000);
+          Chain leader = group.leader();
+          Host host = world.pick(founders);
+          long value = world.random().nextLong();
+          leader.lane.execute(() -> leader.propose(value, Long.BYTES));
+          world.sleep(2000);
+          String segment = newestSegment(host);
+          host.crash();
+          group.boot(host);
+          world.sleep(5000);
+
+          rot(host, segment, offsetOf(Longs.toByteArray(value), host, segment));
+          world.sleep(90_000);
+
+          assertThat(host.folder().durableNames()).doesNotContain(segment);
+          group.quiet = false;
+          group.demandProgress(20_000);
+        });
+  }
+
+  private static int offsetOf(byte[] text, Host host, String segment) {
     try {
-      ByteBuffer bytes = host.folder().open(newestSegment(host)).read(0, 1 << 20);
+      ByteBuffer bytes = host.folder().open(segment).read(0, 1 << 20);
       return Bytes.indexOf(bytes.array(), text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -91,9 +127,8 @@ class LogScrubTest {
         .orElseThrow();
   }
 
-  /** Flips a bit of the newest segment, and returns its name. */
-  private static String rot(Host host, int offset) {
-    String name = newestSegment(host);
+  /** Flips a bit of the segment, and returns its name. */
+  private static String rot(Host host, String name, int offset) {
     Folder.File file = host.folder().open(name);
     try {
       file.write(offset, ByteBuffer.wrap(new byte[] {(byte) (file.read(offset, 1).get() ^ 1)}));

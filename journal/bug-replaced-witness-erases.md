@@ -1,0 +1,15 @@
+# A witness that had been replaced erased the commits that a rollback had lost
+
+**Found by** a model, reading the code. The simulation then showed it in 2 of 8 seeds.
+
+**How it showed.** A machine was [rolled back whole](bug-rolled-back-volume.md) while the only other holder of some commits was away, and a new node took that holder's place. On its return the holder erased its replicas, where it should have halted with them.
+
+**Cause.** A race. The member learns from a peer's answer that it holds forgotten writes, and from the catalog that it has been removed. The catalog could come first.
+
+**Fix.** A removed member greets the other voters of its log once more (`Farewell`), and is erased only when each has answered, is gone, or has been silent for 5 s. The one that has forgotten writes answers that it has, and the node halts.
+
+**Considered.** Keeping a copy of every replica that was removed while its node was away would fill disks in ordinary repairs. So would waiting without end for a voter that is down.
+
+**Cost.** A replica goes one round trip later, or 5 s later if a voter is down. The commits are still erased if the rolled-back member is down or has left the group by then.
+
+**Test.** `LastCopyTest.aWitnessThatWasReplacedAfterARollbackHaltsWithItsCommits`.

@@ -1,0 +1,58 @@
+package org.branchgraph.raft;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.raft.format.Envelope;
+
+/**
+ * Greets the other voters once more before a member is erased. It may be the only one to remember
+ * {@linkplain Counters writes} that one of them has forgotten, and so hold the last copy of those.
+ */
+final class Farewell {
+  /** A voter that is silent for so long counts as down. */
+  private static final long PATIENCE_MILLIS = 5000;
+
+  private static final long REPEAT_MILLIS = 200;
+
+  private final GroupMember member;
+  private final Ledger ledger;
+  private final Set<Member> silent = new LinkedHashSet<>();
+  private final Promise<Done> over = new Promise<>();
+
+  Farewell(GroupMember member, Ledger ledger) {
+    this.member = member;
+    this.ledger = ledger;
+    silent.addAll(member.voters());
+    silent.remove(member.self());
+  }
+
+  /** Never ends for a member that proves forsaken, whose node halts. */
+  Promise<Done> begin() {
+    greetUntil(member.driver().lane().deadline(PATIENCE_MILLIS));
+    return over;
+  }
+
+  /** The voter has found nothing wrong with a greeting, or is gone. */
+  void hear(Member voter) {
+    if (silent.remove(voter) && silent.isEmpty()) {
+      over.complete(DONE);
+    }
+  }
+
+  private void greetUntil(Deadline patience) {
+    if (ledger.state().getForsaken()) {
+      return;
+    } else if (silent.isEmpty() || member.isStopped() || patience.passed()) {
+      over.complete(DONE);
+      return;
+    }
+    silent.forEach(voter -> member.post(voter, Envelope.newBuilder().setGreeting(0), true));
+    member.driver().lane().schedule(REPEAT_MILLIS, () -> greetUntil(patience));
+  }
+}
