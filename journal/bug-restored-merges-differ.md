@@ -32,4 +32,9 @@ A limited merge leaves no marker, so garbage that one brought from a third branc
 - Having `main` keep the remains that it has sent would keep all of its garbage for as long as any partner has an older study.
 - Remains could name their sweep's branch and stamp, but that is a new format for folders and sync files.
 
+**An id that both used again, and one deleted.** This is open too. Seed 3300098, one of 150 fresh ones, had a conflict in the original alone. An entity was collected before the sides parted, both made the id again, and the target then deleted its entity.
+While the base has the remains and the target its tombstone, the tombstone passes for the removal of the old entity, which the source has changed. Once either is pruned, or a backup has left out a tombstone that hides nothing, the source's entity is simply new.
+Nothing is lost either way. Ignoring the remains beside every tombstone would miss the conflict where a merge had brought the old entity back before it was deleted. No fix was tried.
+`idThatBothUsedAgainAndOneDeleted…` is marked as expected to fail.
+
 **Tests.** `RoundTripTest` and `RestoredMergesTest`.

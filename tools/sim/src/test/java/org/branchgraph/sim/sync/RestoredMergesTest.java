@@ -208,6 +208,30 @@ class RestoredMergesTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("a tombstone does not say whether it removed the old entity or a new one")
+  void idThatBothUsedAgainAndOneDeletedMergesAlikeBeforeAndAfterPruning() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          collectDam(site, "main");
+          home.fork("main", "study");
+          site.branch("study")
+              .write(
+                  tx -> {
+                    tx.create("dam", "Gauge", Map.of());
+                    tx.link("root", "shows", "dam");
+                  });
+          site.branch("main").write(tx -> tx.create("dam", "Weir", Map.of()));
+          site.branch("main").write(tx -> tx.delete("dam"));
+          List<MergeConflict> before = conflicts(home, "study", "main");
+          home.age();
+
+          assertThat(before).isEqualTo(conflicts(home, "study", "main"));
+        });
+  }
+
   private static void useIdAgainAfterAStudyMerged(String branch, Consumer<History> thenInLab) {
     play(
         1,
