@@ -84,3 +84,23 @@ Five nodes, of which the busiest is killed:
 | | 152d798 | 1,889 | 6.8, 1.7, 9.9 | 18, 7, 29 | 958, 938, 399 | 280 | 774 | Passed |
 | 7103 | 0d5f13b | 1,865 | 5.3, 1.2, 6.4 | 54, 17, 66 | 463, 319, 381 | 407 | 57 | Passed |
 | | 152d798 | 1,055 | 10, 2.7, 16 | 81, 38, 173 | 1,106, 1,073, 1,892 | 361 | 815 | Passed |
+
+## Release 0.3.1 against 0.2.0: 0d5f13b and ba526fa1
+
+By the same method. In the medians, commits for each core-second were 0.98 times those of 0d5f13b without faults, and 0.93 times with a killed node. The ranges overlap.
+The median weak edit took 7.2 ms where it took 5.6. With a killed node the slowest took 0.8 to 1.6 s, where it took 0.3 to 0.6. All twelve runs passed their checks.
+
+| Nodes | Seed | Commit | Commits a core-second | Median | p99 | Slowest | Gap, ms | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 7401 | 0d5f13b | 1,938 | 6.0, 1.4, 7.3 | 35, 15, 44 | 114, 86, 103 | 106 | 48 |
+| | | ba526fa1 | 2,205 | 7.6, 1.8, 11 | 21, 8, 28 | 50, 33, 55 | 49 | 33 |
+| | 7402 | 0d5f13b | 2,236 | 5.6, 1.3, 6.7 | 19, 7, 23 | 56, 33, 70 | 56 | 21 |
+| | | ba526fa1 | 2,195 | 7.2, 1.7, 10 | 20, 9, 27 | 76, 51, 89 | 62 | 17 |
+| | 7403 | 0d5f13b | 2,558 | 5.3, 1.2, 6.4 | 15, 7, 21 | 41, 31, 41 | 41 | 14 |
+| | | ba526fa1 | 2,078 | 7.2, 1.7, 10 | 18, 8, 26 | 76, 34, 59 | 59 | 15 |
+| 5, one killed | 7401 | 0d5f13b | 1,095 | 8.8, 1.9, 12 | 100, 44, 161 | 289, 177, 420 | 251 | 48 |
+| | | ba526fa1 | 1,206 | 8.7, 2.2, 13 | 60, 24, 96 | 754, 639, 414 | 380 | 33 |
+| | 7402 | 0d5f13b | 1,297 | 6.6, 1.5, 8.3 | 49, 18, 66 | 254, 191, 235 | 224 | 21 |
+| | | ba526fa1 | 1,215 | 8.3, 2.1, 12 | 41, 18, 56 | 1,409, 1,425, 1,180 | 276 | 17 |
+| | 7403 | 0d5f13b | 1,517 | 5.5, 1.3, 6.8 | 48, 16, 82 | 553, 518, 510 | 470 | 14 |
+| | | ba526fa1 | 1,155 | 8.2, 2.0, 12 | 36, 15, 57 | 1,589, 1,540, 1,409 | 352 | 15 |
