@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
+import java.lang.management.LockInfo;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -154,10 +157,36 @@ class EntryLogTest {
         log -> {
           List.of(1, 1, 1).forEach(term -> log.append(entry(term)));
           log.ledger().noteCommitted(5, 1);
-          assertThat(log.ledger().committedIn(log)).isEqualTo(3);
+          assertThat(log.knownCommitted()).isEqualTo(3);
           log.ledger().noteCommitted(5, 2);
-          assertThat(log.ledger().committedIn(log)).isZero();
+          assertThat(log.knownCommitted()).isZero();
         });
+  }
+
+  @Test
+  void aStartingMemberThatWaitsForTheLogLeavesTheLedgerToACheckpoint() throws IOException {
+    live(
+        log -> {
+          Thread starting = new Thread(log::knownCommitted);
+          // A checkpoint holds the log while it asks for the ledger.
+          synchronized (log) {
+            starting.start();
+            while (starting.isAlive() && !waitsFor(log, starting)) {
+              Thread.yield();
+            }
+            assertThat(infoOf(starting).getLockedMonitors()).isEmpty();
+          }
+        });
+  }
+
+  private static boolean waitsFor(Object monitor, Thread thread) {
+    LockInfo lock = infoOf(thread).getLockInfo();
+    return lock != null && lock.getIdentityHashCode() == System.identityHashCode(monitor);
+  }
+
+  private static ThreadInfo infoOf(Thread thread) {
+    return ManagementFactory.getThreadMXBean()
+        .getThreadInfo(new long[] {thread.threadId()}, true, false)[0];
   }
 
   private void live(Consumer<EntryLog> life) throws IOException {
