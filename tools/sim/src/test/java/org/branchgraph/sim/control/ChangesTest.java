@@ -32,7 +32,9 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the random histories of {@code LateCopies} do not reach. */
 class ChangesTest {
@@ -174,21 +176,8 @@ class ChangesTest {
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
           SimNode far = world.pick(cluster.nodes());
-          SimClient admin = cluster.client();
-          BranchInfo main = admin.branch("main").info();
-          TokenInfo token = admin.call(TokensGrpc.getCreateTokenMethod(), writer("otto"));
-          world.sleep(3000);
-          far.host().store().flush();
-          Runnable restore = far.host().backUp();
-          admin.call(
-              TokensGrpc.getRevokeTokenMethod(),
-              RevokeTokenRequest.newBuilder().setId(token.getId()).build());
-
-          restore.run();
-          cluster.isolate(List.of(far));
-          far.start();
-          world.sleep(15_000);
-          SimClient otto = new SimClient(world, List.of(far), token.getSecret());
+          BranchInfo main = cluster.client().branch("main").info();
+          SimClient otto = revokedSinceTheFolderOf(far, cluster, world);
           assertRefused(ErrorCode.UNAVAILABLE, () -> otto.branch(main).weak().get("root"));
           assertRefused(ErrorCode.UNAVAILABLE, () -> otto.branch("main"));
           cluster
@@ -200,6 +189,39 @@ class ChangesTest {
               .isEqualTo("root");
           assertRefused(ErrorCode.DENIED, otto::branches);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      "an operator whose catalog is lost asks the same, with a token just as unconfirmed")
+  void aNodeOnAnOldFolderTellsARevokedTokenNoStatus() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimClient otto = revokedSinceTheFolderOf(world.pick(cluster.nodes()), cluster, world);
+          assertRefused(
+              ErrorCode.UNAVAILABLE,
+              () -> otto.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()));
+        });
+  }
+
+  /** Leaves the node running and cut off, on a folder from before the revocation. */
+  private static SimClient revokedSinceTheFolderOf(SimNode far, SimCluster cluster, World world) {
+    SimClient admin = cluster.client();
+    TokenInfo token = admin.call(TokensGrpc.getCreateTokenMethod(), writer("otto"));
+    world.sleep(3000);
+    far.host().store().flush();
+    Runnable restore = far.host().backUp();
+    admin.call(
+        TokensGrpc.getRevokeTokenMethod(),
+        RevokeTokenRequest.newBuilder().setId(token.getId()).build());
+
+    restore.run();
+    cluster.isolate(List.of(far));
+    far.start();
+    world.sleep(15_000);
+    return new SimClient(world, List.of(far), token.getSecret());
   }
 
   @Test
