@@ -159,13 +159,16 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [add-conflicts-after-a-read](bug-add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
 | [age-across-eras](bug-age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
 | [age-before-large-merge](bug-age-before-large-merge.md) | A read from before a large merge claimed to be the present |
-| [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner are refused for want of a third branch's snapshot |
+| [backup-makes-lost-stamp-trusted](bug-backup-makes-lost-stamp-trusted.md) | A backup makes a lost stamp trusted again |
+| [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-interpreter](bug-busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [cache-of-an-earlier-branch](bug-cache-of-an-earlier-branch.md) | A fork of the past could read the cache of an earlier branch |
 | [call-sticks-to-frozen-node](bug-call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
+| [carriage-return-swallows-row](bug-carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
 | [chain-across-revival](bug-chain-across-revival.md) | Backups from both sides of a revival did not restore together |
 | [check-beside-deleted-fork](bug-check-beside-deleted-fork.md) | `check` failed when an old fork was deleted meanwhile |
+| [client-spends-the-callers-id](bug-client-spends-the-callers-id.md) | A client made the caller's own request id useless |
 | [cluster-is-its-own-predecessor](bug-cluster-is-its-own-predecessor.md) | A restore into the cluster that made the backup blocked its syncs and later restores |
 | [cold-nodes-under-overload](bug-cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
@@ -174,6 +177,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [control-characters-printed-raw](bug-control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
 | [copies-without-room](bug-copies-without-room.md) | Copies without room filled the disk, or repeated for ever |
 | [copy-hides-markers-in-its-parent](bug-copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [copy-keeps-old-descent](bug-copy-keeps-old-descent.md) | Copies of a tagged mirror did not learn of its source's restore |
 | [ctrl-c-drops-edits](bug-ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](bug-ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [damage-at-opening](bug-damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
@@ -184,7 +188,11 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [deleted-wide-fork-read](bug-deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [deposed-leader-refuses](bug-deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
 | [digest-uses-first-tag](bug-digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
+| [drained-stage-keeps-room](bug-drained-stage-keeps-room.md) | A drained stage keeps its room |
+| [dry-run-beside-a-drain](bug-dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
 | [dry-run-lists-what-is-gone](bug-dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
+| [edit-beside-a-drain-is-dropped](bug-edit-beside-a-drain-is-dropped.md) | An edit that undid part of a large merge was dropped by the next merge |
+| [end-loses-its-spelling](bug-end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
@@ -195,15 +203,18 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [forked-child-hangs-on-transaction](bug-forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [former-holder-of-a-name](bug-former-holder-of-a-name.md) | A cut-off node gave a name's former holder to any client |
 | [founding-anew-unexplained](bug-founding-anew-unexplained.md) | Founding anew with the same certificates failed without the cause |
+| [frame-judges-props-by-another-snapshot](bug-frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
 | [frame-of-absent-prop](bug-frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
+| [frame-of-flagged-fork-halts-nodes](bug-frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
 | [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
-| [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passes for a partition |
+| [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passed for a partition |
 | [full-backup-does-not-supersede-pattern](bug-full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
 | [gzip-rest-dropped](bug-gzip-rest-dropped.md) | Rows after a gzip member were dropped |
 | [half-closed-probe-unanswered](bug-half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
 | [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
 | [handle-dead-after-undelete](bug-handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |
 | [healthy-before-the-seal-is-renewed](bug-healthy-before-the-seal-is-renewed.md) | Healthy before the seal was renewed |
+| [heartbeats-behind-backlog](bug-heartbeats-behind-backlog.md) | A lane with a backlog lost its leaderships |
 | [heavy-commit-is-resent](bug-heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |
 | [history-of-large-entity-refused](bug-history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |
 | [history-of-large-prop](bug-history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
@@ -211,10 +222,12 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [http-forms-refused](bug-http-forms-refused.md) | The HTTP port refused forms of request that 0.2.0 answered |
 | [huge-content-prints-trace](bug-huge-content-prints-trace.md) | `put --content` of a 3 GiB file printed a stack trace |
 | [idle-client-learns-no-nodes](bug-idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
+| [idle-cluster-refused-as-overloaded](bug-idle-cluster-refused-as-overloaded.md) | The Java client refused commits to an idle cluster as overloaded |
 | [idle-connections-shut-out-health](bug-idle-connections-shut-out-health.md) | Idle connections shut everybody out of `/health` |
 | [import-needs-its-note](bug-import-needs-its-note.md) | An interrupted import that adds links was refused on another machine |
 | [import-removes-before-it-replaces](bug-import-removes-before-it-replaces.md) | An import removed old links, and was then refused or interrupted |
 | [inspector-blocks-callback](bug-inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
+| [interrupted-keyed-junctions](bug-interrupted-keyed-junctions.md) | An interrupted correction of keyed reaches between junctions was refused when it was run again |
 | [iterators-lose-their-database](bug-iterators-lose-their-database.md) | `history` and `diff` lost their database |
 | [java-listing-misses-edits-after-frame](bug-java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
 | [java-run-misses-wrapped-conflict](bug-java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
@@ -223,11 +236,13 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [joined-csv](bug-joined-csv.md) | CSV files that were joined end to end gave ghost ids, or lost a table |
 | [joining-threads-hangs](bug-joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
 | [json-integers-become-text](bug-json-integers-become-text.md) | Integers in JSON and Parquet became text |
+| [junction-reach-takes-other-links](bug-junction-reach-takes-other-links.md) | A reach between junctions took another's link, and later removed it |
+| [junction-reach-with-new-key](bug-junction-reach-with-new-key.md) | A reach between junctions doubled its link when its key was corrected |
 | [kept-reads-outlive-revival](bug-kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
 | [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
 | [large-commit-holds-a-lane](bug-large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
 | [large-deletes-refuse-each-other](bug-large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
-| [large-merge-holds-its-target](bug-large-merge-holds-its-target.md) | A large merge makes its target unavailable |
+| [large-merge-holds-its-target](bug-large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](bug-large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
 | [large-values-outside-the-budget](bug-large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
 | [large-versions-unrestorable](bug-large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
@@ -239,10 +254,11 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [locale-digits](bug-locale-digits.md) | A locale with other digits lost the log at every restart |
 | [log-not-scrubbed](bug-log-not-scrubbed.md) | Nobody read the log until the next start |
 | [long-lists-exhaust-heap](bug-long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
+| [lost-commits-in-hidden-copy](bug-lost-commits-in-hidden-copy.md) | A partner merged lost commits away if no named mirror had them |
 | [lost-history-replaces-mirror](bug-lost-history-replaces-mirror.md) | A source that went back in time replaced mirrors unasked, by files or through a reused name |
 | [lost-majority-returns](bug-lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
 | [lost-output-exits-with-0](bug-lost-output-exits-with-0.md) | A result that could not be written was lost with exit code 0 |
-| [main-restored-twice](bug-main-restored-twice.md) | A later whole backup of main splits main from its forks in a restore |
+| [main-restored-twice](bug-main-restored-twice.md) | A later whole backup of main split main from its forks in a restore |
 | [manifest-readable-by-all](bug-manifest-readable-by-all.md) | A backup's manifest was readable by everyone |
 | [many-conditions-freeze-a-lane](bug-many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [many-globs](bug-many-globs.md) | One call with many globs froze every node |
@@ -257,18 +273,23 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [moved-during-refill](bug-moved-during-refill.md) | A cluster that was moved during a refill never started |
 | [moving-replica-vouches-for-deleted-branch](bug-moving-replica-vouches-for-deleted-branch.md) | A replica on the move vouched for a deleted branch |
 | [naive-pandas-timestamp](bug-naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
+| [new-client-waits-for-frozen-node](bug-new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
 | [notes-dir-under-up](bug-notes-dir-under-up.md) | `up` could not put the notes on another volume |
 | [old-command-restores-new-backup](bug-old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
+| [old-folder-serves-revoked-token](bug-old-folder-serves-revoked-token.md) | A node on an old folder served reads to a revoked token |
 | [old-imports-from-mirrors](bug-old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](bug-old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
 | [old-lists-and-tags](bug-old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
 | [old-pin-outlives-writers-syncs](bug-old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
 | [one-broken-link](bug-one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
 | [open-transaction-at-deleted-tag](bug-open-transaction-at-deleted-tag.md) | Deleting a tag ended the transactions that were open at it |
+| [outcome-never-learned](bug-outcome-never-learned.md) | On a slow shard, a commit's outcome could never be learned |
 | [owner-lifts-protection](bug-owner-lifts-protection.md) | An owner could lift a protection that shut it out |
 | [parquet-empty-row-group](bug-parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-backup-vouches-for-other-names](bug-partial-backup-vouches-for-other-names.md) | A backup of one branch let a restored source replace other branches' mirrors |
 | [partner-with-at-sign](bug-partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
+| [plain-backup-is-not-of-all](bug-plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
+| [probe-fails-on-a-slow-machine](bug-probe-fails-on-a-slow-machine.md) | `probe reservoir` failed on a slow machine |
 | [prop-named-bytes](bug-prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [protected-mirror-replaced](bug-protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
 | [protection-ignored](bug-protection-ignored.md) | Commits landed on a branch after it was protected |
@@ -278,16 +299,22 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [put-of-empty-content](bug-put-of-empty-content.md) | A put of empty content kept the old |
 | [put-on-collected-id-wipes](bug-put-on-collected-id-wipes.md) | A put on a collected id made the merge wipe the target's entity |
 | [puts-starve](bug-puts-starve.md) | Many puts never committed beside one writer |
-| [receipts-of-a-vast-run](bug-receipts-of-a-vast-run.md) | A vast first mirror fills the catalog |
+| [receipts-of-a-vast-run](bug-receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
+| [refill-beside-set-aside](bug-refill-beside-set-aside.md) | A node over half full cannot refill beside its set-aside data |
 | [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
+| [refusals-after-a-kill](bug-refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
 | [repair-without-room](bug-repair-without-room.md) | A repair on a half-full disk never ended |
 | [replaced-mirror-loses-base](bug-replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
 | [replaced-mirror-loses-tags](bug-replaced-mirror-loses-tags.md) | A mirror that was replaced took the partner's tags with it |
+| [replaced-witness-erases](bug-replaced-witness-erases.md) | A witness that had been replaced erased the commits that a rollback had lost |
 | [request-crowds-itself-out](bug-request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [reroutes-misjudged](bug-reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
+| [rescue-after-copy-from-before-upgrade](bug-rescue-after-copy-from-before-upgrade.md) | With a cold copy from before the upgrade, a rescue merged as no change |
 | [rescued-commits-do-not-merge](bug-rescued-commits-do-not-merge.md) | Commits that were rescued from a mirror did not merge home |
 | [resolve-after-close](bug-resolve-after-close.md) | `resolve()` could not answer once the database was closed |
+| [restart-deadlock](bug-restart-deadlock.md) | A node that restarted could hang before it served |
 | [restore-drops-commit](bug-restore-drops-commit.md) | A commit during the last step of a restore was lost |
+| [restore-forgets-lost-history](bug-restore-forgets-lost-history.md) | A restore forgets which copies hold a lost history |
 | [restore-skips-a-backup-silently](bug-restore-skips-a-backup-silently.md) | `restore` did not say that a backup of the chain was left out |
 | [restored-cluster-cannot-fork](bug-restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
 | [restored-cluster-takes-newer-mirror](bug-restored-cluster-takes-newer-mirror.md) | A restored cluster replaced a mirror that was ahead of it, unasked |
@@ -296,17 +323,23 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [restored-merges-differ](bug-restored-merges-differ.md) | Two kinds of merge differ after a restore |
 | [returned-disk](bug-returned-disk.md) | A disk that came back was erased |
 | [retyped-entity-loses-its-remains](bug-retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
-| [reused-commit-id](bug-reused-commit-id.md) | The halves of two commits with one id were taken for one commit |
+| [reused-commit-id](bug-reused-commit-id.md) | Two commits with one id were taken for one, or both acknowledged |
 | [reused-id-blocks-merges](bug-reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](bug-reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [revive-reports-its-plan](bug-revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
+| [revived-catalog-forgets-a-run](bug-revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
+| [revived-mirror-stays-a-base](bug-revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
 | [revived-only-copy](bug-revived-only-copy.md) | A revived shard passed for one with all its replicas |
+| [rival-revivals](bug-rival-revivals.md) | A second revival that missed the first mixed two histories |
 | [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone (partly open) |
 | [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [rolled-back-volume](bug-rolled-back-volume.md) | A volume that was rolled back elected a log without acknowledged commits |
 | [run-counts-computing-as-waiting](bug-run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
 | [run-does-not-repeat-outrun-read](bug-run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
+| [run-named-by-the-order-of-its-maps](bug-run-named-by-the-order-of-its-maps.md) | A run's name depended on the order of its maps |
+| [scrubbed-damage-stays](bug-scrubbed-damage-stays.md) | A damaged segment of the log stayed on a node that was cut off |
 | [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
+| [second-rescue-replays](bug-second-rescue-replays.md) | A second study of a lost history brought its commits again |
 | [segment-for-each-start](bug-segment-for-each-start.md) | Each short life left a segment behind |
 | [set-and-add-are-refused](bug-set-and-add-are-refused.md) | Weak commits that set and add on the same entities were refused |
 | [sets-depend-on-order](bug-sets-depend-on-order.md) | Sync files gave different results in different orders |
@@ -314,23 +347,33 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [short-time-to-live](bug-short-time-to-live.md) | A pause during a fork shortened its time to live |
 | [skipped-split](bug-skipped-split.md) | A parent's snapshot erased the second copy of its child |
 | [slow-line-taken-for-lost-node](bug-slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
+| [split-just-before-a-cut](bug-split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
+| [split-missed-by-revival](bug-split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
 | [staged-commit-in-part](bug-staged-commit-in-part.md) | A large delete or sweep was applied in part |
 | [stale-mirror](bug-stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
+| [stamp-lacks-an-unread-shard](bug-stamp-lacks-an-unread-shard.md) | A weak snapshot's stamp lacked old commits of a shard that it had not read |
+| [stamp-of-an-earlier-era](bug-stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |
 | [stamps-ahead-of-the-clock](bug-stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
 | [stop-mark-in-emptied-folder](bug-stop-mark-in-emptied-folder.md) | A node that was stopped after its folder was emptied never started on it |
 | [store-made-anew](bug-store-made-anew.md) | A store without `CURRENT` was made anew and purged |
 | [streamed-forks-unreadable](bug-streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
 | [streams-learn-no-nodes](bug-streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
 | [studies-after-restore](bug-studies-after-restore.md) | Partners' studies no longer merged home after a restore |
+| [study-meets-pruned-remains](bug-study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
 | [suspended-node](bug-suspended-node.md) | A suspended node served old snapshots as fresh |
 | [sweep-harms-open-transactions](bug-sweep-harms-open-transactions.md) | Sweeps tore open snapshots, and took what had been read |
 | [sync-after-cold-copy](bug-sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
+| [sync-builds-on-revived-copy](bug-sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
+| [table-crowds-itself-out](bug-table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
+| [table-of-absent-prop](bug-table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |
 | [table-written-back-retypes](bug-table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
 | [tag-through-fork-of-mirror](bug-tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [time-of-a-revision](bug-time-of-a-revision.md) | A read at the time of a revision missed it |
 | [torture-disk-faults-alone](bug-torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
+| [twins-differ-across-copies](bug-twins-differ-across-copies.md) | More ways in which a history differed from its twin |
 | [twins-find-other-bases](bug-twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [two-exports-share-a-file](bug-two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
+| [two-rivers-share-a-link](bug-two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named (partly open) |
 | [up-options-and-stopping](bug-up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
 | [upgrade-fills-disk](bug-upgrade-fills-disk.md) | The upgrade filled the disk with props that had been compressed |
 | [usage-errors-exit-with-1](bug-usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |
