@@ -330,7 +330,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [revived-catalog-forgets-a-run](bug-revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
 | [revived-mirror-stays-a-base](bug-revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
 | [revived-only-copy](bug-revived-only-copy.md) | A revived shard passed for one with all its replicas |
-| [rival-revivals](bug-rival-revivals.md) | A second revival that missed the first mixed two histories |
+| [rival-revivals](bug-rival-revivals.md) | A second revival that missed the first mixes two histories |
 | [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone (partly open) |
 | [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [rolled-back-volume](bug-rolled-back-volume.md) | A volume that was rolled back elected a log without acknowledged commits |

@@ -1,4 +1,4 @@
-# A second revival that missed the first mixed two histories
+# A second revival that missed the first mixes two histories
 
 **Found by** a model, testing the copy that [lost nodes keep](bug-lost-majority-returns.md).
 
@@ -7,13 +7,13 @@ A wider test showed more: where the first history had nodes of its own, the seco
 
 **Cause.** Both revivals leapt to the same epoch and counted on from the same figures. So versions, terms, incarnations and the count of revivals were equal and meant different things, and a node applied one catalog's changes to the other.
 
-**Fix.** The catalog lists its own revivals by their time (`Lineage`). Questions and surveys carry the last one, and no changes pass between different ones.
-A node that meets a later lineage which lacks its own sets its whole folder aside and joins as an empty one. The revival's number leaps at random, and incarnations start from it, so the first history's members cannot reach the second's while they still run. Clients' kept reads differ by that number too.
+**Tried, and undone.** In 19596b2e the catalog listed its own revivals by their time, and no changes passed between different lists. A node that met a later list without its own last revival set its whole folder aside,
+and joined as an empty one. That cured the case on three nodes. A model that tested the fix then ran six: nodes that had only heard of the first revival set their folders aside too, and with them every replica of
+six shards that neither revival had named. Their commits were from before any fault, and nobody had given them up. That is worse than this bug, and grows with the cluster.
 
-**Considered.** A random identity alone would get the copy made, but not say who gives way. The two histories are symmetric, since each named the other's node as lost, so only a clock can order them. An epoch from the clock does not fit in 23 bits.
-Keeping only the store and going on would take the node's catalog version backwards, and leave its log with incarnations of the other history.
+What stays of it: the revival's number leaps at random, and incarnations start from it, so the first history's members cannot reach the second's. Clients' kept reads differ by that number too.
 
-**Cost.** A clock that is wrong by more than the time between the revivals makes the first one win; the second's folders are then set aside, and nothing is erased. The whole folder goes, with its replicas of shards that neither revived.
-Until it hears of the other, the first survivor serves its own history. Two revivals that were both made by an earlier release still cannot be told apart. The new fields are optional, so the formats and the wire version stay.
+**Left to try.** The same lists, but a node gives up only its copy of the catalog and the replicas of groups that the superseded history revived, moved or split. Its catalog version then goes backwards, which nothing else allows.
+A random identity alone does not say who gives way: each history named the other's node as lost, so only a clock can order them. An epoch from the clock does not fit in 23 bits.
 
-**Test.** `RevivalOfShardsTest.aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside`. `aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder` shows that revivals in a row are no rivals.
+**Test.** `RevivalOfShardsTest.aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside` is marked as expected to fail. `aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder` shows that revivals in a row are no rivals.

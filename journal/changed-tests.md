@@ -407,7 +407,7 @@ A model that had not written these changes read them. `BacklogTest` and `Transpo
 
 ## Rival revivals
 
-Two cases of `RevivalOfShardsTest` lost their marks, and have more seeds and more demands: the given-up commits must be in the copies, and every node must end on the live history.
+Two cases of `RevivalOfShardsTest` have more seeds and more demands, and that of a missed split lost its mark: the given-up commits must be in the copies, and every node must end on the live history.
 The case of a second revival calls `forkHistory`, since that revival rightly uses the first one's terms again. Members are still checked against all others of their own history.
 
 ## Links that an import cannot tell

@@ -48,7 +48,7 @@ import org.branchgraph.storage.RocksStore;
  * data/rebuilt/     the store that is to replace a damaged one
  * data/damaged/     damaged stores, until the replicas that they held are whole again
  * data/only-copy    present while it has the only replica of some group, which no peer could refill
- * data/history      the cluster and its last revival, for {@link SetAsideFolders}
+ * data/history      the cluster and its count of revivals, for {@link SetAsideFolders}
  * scratch/          present while the node warms up; nothing in it matters
  * set-aside-*       data that was distrusted or that a revival left behind; only an operator deletes it
  * </pre>

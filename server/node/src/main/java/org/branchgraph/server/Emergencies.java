@@ -31,12 +31,6 @@ final class Emergencies implements RaftReplication.Alarms {
 
   @Override
   public synchronized void outdated(String evidence) {
-    haltIfOnlyCopy(evidence);
-    superseded(evidence);
-  }
-
-  /** The cluster goes on without this node's data, even if that is an only copy. */
-  synchronized void superseded(String evidence) {
     restart("Setting this node's data aside, to refill from its peers", evidence, folder::distrust);
   }
 
@@ -45,7 +39,6 @@ final class Emergencies implements RaftReplication.Alarms {
     if (folder.isStoreSuspect()) {
       outdated(evidence);
     }
-    haltIfOnlyCopy(evidence);
     restart("Restarting to repair the store", evidence, folder::suspectStore);
   }
 
@@ -54,13 +47,10 @@ final class Emergencies implements RaftReplication.Alarms {
     void write(String evidence) throws IOException;
   }
 
-  private void haltIfOnlyCopy(String evidence) {
+  private void restart(String purpose, String evidence, Note note) {
     if (folder.holdsOnlyCopy()) {
       halt("The only copy of the data is damaged; restore a backup", new Error(evidence));
     }
-  }
-
-  private void restart(String purpose, String evidence, Note note) {
     try {
       LOG.warn("{}: {}", purpose, evidence);
       note.write(evidence);

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.function.Consumer;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.SetAside;
 import org.branchgraph.core.node.Host;
@@ -41,8 +40,7 @@ record Machinery(
       @Nullable Path tally,
       int laneCount,
       long storeBytes,
-      RaftReplication.Alarms alarms,
-      Consumer<String> restartEmpty)
+      RaftReplication.Alarms alarms)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     Lanes lanes = new Lanes(laneCount, cores);
@@ -63,12 +61,7 @@ record Machinery(
         new RaftReplication(
             new LocalFolder(folder.log(), tally, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(
-        transport,
-        store,
-        new SetAsideFolders(folder, store, restartEmpty),
-        replication,
-        lanes,
-        heap);
+        transport, store, new SetAsideFolders(folder, store), replication, lanes, heap);
   }
 
   /** Makes the node, whose peers are accepted from now on. */

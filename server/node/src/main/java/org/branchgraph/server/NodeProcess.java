@@ -122,8 +122,7 @@ public final class NodeProcess {
             notes.tallyOf(folder),
             settings.lanes(),
             settings.storeBytes(),
-            emergencies,
-            emergencies::superseded);
+            emergencies);
     store = machinery.store();
     lanes = machinery.lanes();
     node = machinery.newNode(nodeSettings);

@@ -100,8 +100,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     DataFolder folder = DataFolder.open(dir.resolve(name), address.forPeers());
     parts.register(folder::close);
     Machinery machinery =
-        Machinery.open(
-            address, certificates, folder, null, LANES, STORE_BYTES, this, this::outdated);
+        Machinery.open(address, certificates, folder, null, LANES, STORE_BYTES, this);
     var settings =
         new NodeSettings(
             name,

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.branchgraph.core.cluster.SetAside;
@@ -21,8 +20,7 @@ import org.branchgraph.storage.RocksStore;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code set-aside-*} folders of a node's {@link DataFolder}. */
-record SetAsideFolders(DataFolder folder, RocksStore store, Consumer<String> restartEmpty)
-    implements SetAside {
+record SetAsideFolders(DataFolder folder, RocksStore store) implements SetAside {
   private static final String HISTORY = "history";
   private static final Pattern NOTE = Pattern.compile("([0-9a-f]{16}) ([0-9]{1,18})\n");
 
@@ -53,11 +51,6 @@ record SetAsideFolders(DataFolder folder, RocksStore store, Consumer<String> res
     } catch (IOException e) {
       throw new IOError(e);
     }
-  }
-
-  @Override
-  public void keepAllAndRestart(String reason) {
-    restartEmpty.accept(reason);
   }
 
   /** Null if it cannot be read. */

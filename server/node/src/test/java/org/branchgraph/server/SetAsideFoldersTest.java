@@ -23,9 +23,9 @@ class SetAsideFoldersTest {
   void aKeptStoreHasWhatWasNotFlushed() throws IOException {
     try (DataFolder folder = DataFolder.open(dir, ADDRESS);
         RocksStore store = open(folder.store())) {
-      SetAside aside = new SetAsideFolders(folder, store, reason -> {});
+      SetAside aside = new SetAsideFolders(folder, store);
       aside.note(HISTORY);
-      assertThat(new SetAsideFolders(folder, store, reason -> {}).history()).isEqualTo(HISTORY);
+      assertThat(new SetAsideFolders(folder, store).history()).isEqualTo(HISTORY);
       Batch batch = new Batch();
       batch.put(Column.GRAPH, KEY, KEY);
       batch.put(Column.CONTENT, KEY, KEY);

@@ -85,7 +85,6 @@ public final class SimNode implements Server {
       return;
     }
     SimProcess process = host.boot();
-    host.setAside().restartWith(() -> process.newLane().execute(this::startAfresh));
     List<Lane> lanes = Stream.generate(process::newLane).limit(laneCount).toList();
     SplittableRandom secrets = new SplittableRandom(host.world().random().nextLong());
     node =

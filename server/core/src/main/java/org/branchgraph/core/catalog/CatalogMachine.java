@@ -106,17 +106,13 @@ public final class CatalogMachine implements StateMachine {
 
   /** Answers when there is news, or after a while. */
   CatalogAnswer poll(CatalogQuestion question) {
-    requireLeading();
-    return ledger.answer(question, () -> bulletin.poll(question));
+    requireLeading(question);
+    return bulletin.poll(question);
   }
 
   /** Answers once it has logged the question's amendment, or else has proved that it leads. */
   CatalogAnswer settle(CatalogQuestion question) {
-    requireLeading();
-    return ledger.answer(question, () -> verdictOn(question));
-  }
-
-  private CatalogAnswer verdictOn(CatalogQuestion question) {
+    requireLeading(question);
     if (question.hasAmendment()) {
       proposals.submit(question.getAmendment()).await();
     } else {
@@ -127,6 +123,11 @@ public final class CatalogMachine implements StateMachine {
         .setDelta(ledger.since(question))
         .setVerdict(verdict == null ? Verdict.FORGOTTEN : verdict.getVerdict())
         .build();
+  }
+
+  private void requireLeading(CatalogQuestion question) {
+    requireLeading();
+    ledger.requireSameCluster(question);
   }
 
   private void requireLeading() {

@@ -49,10 +49,7 @@ public final class CatalogService {
   private @Nullable CatalogMachine member;
   private Promise<Done> nextLead = new Promise<>();
 
-  /**
-   * @param onSuperseded is told why, if all of this node's data must go out of use
-   */
-  public CatalogService(Rpc rpc, Store store, List<String> seeds, Consumer<String> onSuperseded) {
+  public CatalogService(Rpc rpc, Store store, List<String> seeds) {
     this.rpc = rpc;
     this.store = store;
     lane = rpc.lane();
@@ -60,7 +57,7 @@ public final class CatalogService {
     leaders = new LeaderFinder(rpc, copy, seeds);
     bulletin = new Bulletin(lane, copy);
     feed = new Feed(rpc, copy, bulletin, this);
-    successions = new Successions(rpc, store, copy, this, onSuperseded);
+    successions = new Successions(rpc, store, copy, this);
     refreshes =
         new Batcher<>(lane, asked -> askLeader(SETTLE, null, lane.deadline(REFRESH_MILLIS)));
     rpc.serve(SETTLE, (slot, question) -> requireMember().settle(question));
@@ -233,18 +230,13 @@ public final class CatalogService {
     CatalogQuestion.Builder question =
         CatalogQuestion.newBuilder()
             .setCluster(Figure.CLUSTER_ID.in(view()))
-            .setVersion(view().version())
-            .setLineage(Lineage.of(view()));
+            .setVersion(view().version());
     if (amendment != null) {
       question.setAmendment(amendment);
     }
     CatalogAnswer answer =
         rpc.detours().call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
-    Delta delta = answer.getDelta();
-    if (delta.getBase() == 0) {
-      successions.requireSameLineage(node, Draft.viewOf(delta));
-    }
-    adopt(delta);
+    adopt(answer.getDelta());
     return answer;
   }
 }

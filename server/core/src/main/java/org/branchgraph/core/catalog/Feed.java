@@ -60,7 +60,8 @@ final class Feed {
     if (!isFresh(lane.nanos())) {
       throw UNAVAILABLE.because("node " + rpc.self() + " does not hear from the catalog");
     }
-    return copy.answer(question, () -> bulletin.poll(question));
+    copy.requireSameCluster(question);
+    return bulletin.poll(question);
   }
 
   void run() {

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
 import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Invariants;
@@ -116,22 +115,12 @@ final class Ledger {
         .build();
   }
 
-  /** An asker that has missed a revival gets the whole catalog in place of the usual answer. */
-  CatalogAnswer answer(CatalogQuestion question, Supplier<CatalogAnswer> usual) {
-    long lineage = Lineage.of(current);
-    long askers = question.hasLineage() ? question.getLineage() : lineage;
+  void requireSameCluster(CatalogQuestion question) {
     if (question.getCluster() != 0 && question.getCluster() != Figure.CLUSTER_ID.in(current)) {
       throw UNAVAILABLE.because(
           "this node's data is from another cluster; give it an empty folder to join this one");
-    } else if (askers < lineage) {
-      // Its versions may be those of another history, so its amendment cannot be judged.
-      return CatalogAnswer.newBuilder()
-          .setDelta(current.whole())
-          .setVerdict(Verdict.FORGOTTEN)
-          .build();
-    } else if (askers > lineage || Epochs.isOfLater(question.getVersion(), current.version())) {
+    } else if (Epochs.isOfLater(question.getVersion(), current.version())) {
       throw UNAVAILABLE.because("the catalog has been revived without this node");
     }
-    return usual.get();
   }
 }

@@ -1,7 +1,5 @@
 package org.branchgraph.core.catalog;
 
-import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
-
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.core.log.Epochs;
@@ -24,20 +22,18 @@ public final class Successions {
   private final Store store;
   private final Ledger copy;
   private final CatalogService service;
-  private final Consumer<String> onSuperseded;
 
-  Successions(
-      Rpc rpc, Store store, Ledger copy, CatalogService service, Consumer<String> onSuperseded) {
-    this.onSuperseded = onSuperseded;
+  Successions(Rpc rpc, Store store, Ledger copy, CatalogService service) {
     lane = rpc.lane();
     this.store = store;
     this.copy = copy;
     this.service = service;
     rpc.serve(
         COPY,
-        (slot, question) ->
-            copy.answer(
-                question, () -> CatalogAnswer.newBuilder().setDelta(copy.since(question)).build()));
+        (slot, question) -> {
+          copy.requireSameCluster(question);
+          return CatalogAnswer.newBuilder().setDelta(copy.since(question)).build();
+        });
   }
 
   /** Brings this node's copy up to the newest of theirs. Throws unless all of them answer. */
@@ -48,32 +44,9 @@ public final class Successions {
   /**
    * A lost majority that returns has a leader of its own, and so hears of the new one only here.
    */
-  public void follow(String node, long itsVersion, long itsLineage) {
+  public void follow(String node, long itsVersion) {
     if (Epochs.isOfLater(itsVersion, copy.current().version())) {
       fetch(node);
-    } else {
-      follow(node, itsLineage);
-    }
-  }
-
-  public void follow(String node, long itsLineage) {
-    if (itsLineage > Lineage.of(copy.current())) {
-      fetch(node);
-    }
-  }
-
-  /**
-   * Throws unless the copy may take this whole catalog. A node that has gone on from a revival
-   * which a later one missed shares versions, terms and ids with the others, but not their meaning.
-   */
-  void requireSameLineage(String node, CatalogView whole) {
-    CatalogView own = copy.current();
-    if (Lineage.of(whole) < Lineage.of(own)) {
-      throw NO_REPLY.because("the catalog has been revived meanwhile");
-    } else if (Lineage.of(whole) > Lineage.of(own) && !Lineage.continues(whole, own)) {
-      String reason = node + " goes on from a later revival, which missed the one of this data";
-      onSuperseded.accept(reason);
-      throw NO_REPLY.because(reason);
     }
   }
 
@@ -85,11 +58,10 @@ public final class Successions {
    * Begins the epoch in this node's copy, from that or from its member's state, whichever is newer.
    * The update must make this node the group's only member.
    */
-  public void begin(long now, Consumer<Catalog.Update> update) {
+  public void begin(Consumer<Catalog.Update> update) {
     Edition members = new Ledger(store, CatalogMachine.GROUP).current();
     Edition last = members.version() > copy.current().version() ? members : copy.current();
-    Consumer<Catalog.Update> revival = update.andThen(draft -> Lineage.extend(draft, now));
-    service.adopt(Draft.whole(last, Epochs.startOfNext(last.version()), revival));
+    service.adopt(Draft.whole(last, Epochs.startOfNext(last.version()), update));
   }
 
   /** Makes the copy the first state of the group, whose member here must be closed. */

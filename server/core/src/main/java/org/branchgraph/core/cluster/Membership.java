@@ -17,7 +17,6 @@ import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Delta;
-import org.branchgraph.core.catalog.Lineage;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Exchange;
@@ -268,10 +267,7 @@ public final class Membership {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting");
     }
     long began = lane.nanos();
-    parts
-        .catalog()
-        .successions()
-        .follow(request.getAsker(), request.getCatalogVersion(), request.getCatalogLineage());
+    parts.catalog().successions().follow(request.getAsker(), request.getCatalogVersion());
     NodeReport.Builder report = ownReport();
     if (request.getTimings()) {
       report.setTimings(timings.get());
@@ -290,7 +286,6 @@ public final class Membership {
             .setAddress(self.getAddress())
             .setDisk(self.getDisk())
             .setDraining(draining)
-            .setCatalogLineage(Lineage.of(parts.catalog().view()))
             .setDiskUse(diskUse())
             .addAllUnderRepair(hosting.underRepair())
             .addAllDoubted(parts.replication().doubted())

@@ -255,8 +255,6 @@ final class Reviver {
       catalog
           .successions()
           .begin(
-              // Without a majority, the cluster's clock has not counted this node's time down.
-              Math.max(clock.now(), clock.wall()),
               update -> {
                 long revival =
                     Figure.REVIVALS.in(update) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);

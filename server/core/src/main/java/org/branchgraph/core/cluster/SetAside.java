@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Data that a node has put out of use, which only an operator erases. Thread-safe. */
 public interface SetAside {
-  /** A cluster, and the number of its last revival. */
+  /** A cluster, and how many revivals it has had. */
   record History(long cluster, long revivals) {
     static History of(CatalogView view) {
       return new History(Figure.CLUSTER_ID.in(view), Figure.REVIVALS.in(view));
@@ -21,7 +21,4 @@ public interface SetAside {
 
   /** Durably sets a copy of the store aside. Slow. */
   void keepStore(String reason);
-
-  /** Sets all data aside, even an only copy, and has the node start again without any. */
-  void keepAllAndRestart(String reason);
 }

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Lineage;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
@@ -109,7 +108,6 @@ final class Survey {
             .clearNodes()
             .setAsker(rpc.self())
             .setCatalogVersion(catalog.view().version())
-            .setCatalogLineage(Lineage.of(catalog.view()))
             .build();
     Deadline deadline = lane.deadline(REPORT_MILLIS);
     List<Promise<NodeReport.Builder>> replies =
@@ -130,7 +128,6 @@ final class Survey {
   private NodeReport.Builder timed(String node, SurveyRequest request, Deadline deadline) {
     long sent = lane.nanos();
     NodeReport report = rpc.call(node, Exchange.CONTROL_SLOT, REPORT, request, deadline).await();
-    catalog.successions().follow(node, report.getCatalogLineage());
     return report.toBuilder()
         .setTravelMillis((lane.nanos() - sent) / 1_000_000 - report.getWorkMillis());
   }

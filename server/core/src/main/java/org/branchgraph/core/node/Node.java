@@ -55,8 +55,7 @@ public final class Node {
     control = host.lanes().getFirst();
     exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
-    catalog =
-        new CatalogService(rpc, host.store(), settings.seeds(), host.setAside()::keepAllAndRestart);
+    catalog = new CatalogService(rpc, host.store(), settings.seeds());
     clock = new ClusterClock(control, host.wallMicros());
     membership =
         new Membership(

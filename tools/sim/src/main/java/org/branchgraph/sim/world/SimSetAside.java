@@ -11,7 +11,6 @@ public final class SimSetAside implements SetAside {
   private final SimStore store;
   private final List<Store> kept = new ArrayList<>();
   private boolean distrusted;
-  private Runnable restart = () -> {};
   private @Nullable History history;
 
   SimSetAside(SimStore store) {
@@ -45,16 +44,5 @@ public final class SimSetAside implements SetAside {
   @Override
   public void keepStore(String reason) {
     kept.add(store.copy());
-  }
-
-  /** The task must end the present process, and start one without data. */
-  public void restartWith(Runnable task) {
-    restart = task;
-  }
-
-  @Override
-  public void keepAllAndRestart(String reason) {
-    keepStore(reason);
-    restart.run();
   }
 }
