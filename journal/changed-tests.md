@@ -408,7 +408,8 @@ A model that had not written these changes read them. `BacklogTest` and `Transpo
 ## Rival revivals
 
 Two cases of `RevivalOfShardsTest` have more seeds and more demands, and that of a missed split lost its mark: the given-up commits must be in the copies, and every node must end on the live history.
-The case of a second revival calls `forkHistory`, since that revival rightly uses the first one's terms again. Members are still checked against all others of their own history.
+The case of a second revival calls `forkHistory`, since that revival rightly uses the first one's terms again. Members that open after that call are checked only against each other.
+A second model read these changes, and those to `RevivedPartnerTest.loseAtPartner`, and found the tests as strict as before.
 
 ## Links that an import cannot tell
 

@@ -31,6 +31,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -116,7 +117,10 @@ final class Planner {
     goals.forEach(goal -> bases.putAll(goal.getBranch(), KeptBases.of(catalog, goal.getBranch())));
     bases.forEach(
         (goal, base) -> {
-          if (retained.holds(Snapshots.branch(catalog, base.getBranch()), base.getStamp())) {
+          Branch branch = Snapshots.branch(catalog, base.getBranch());
+          // The receiver could not tell that a damaged one differs from what was merged.
+          if (retained.holds(branch, base.getStamp())
+              && !RevivedMirrors.isDamaged(branch, base.getStamp())) {
             withAncestors(base.getBranch()).bases.add(base.getStamp());
             subject(goal).listed.add(base);
           }

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -92,39 +92,65 @@ class RevivedPartnerTest {
         2,
         SPEC,
         pair -> {
-          Consumer<String> mergeInto =
-              study -> History.send(pair.target, History.request("origin/main", study));
-          pair.source.populate("main", "r", 3);
-          pair.sync(0, "main");
-          // Only the mirror's shard is to lose anything.
-          int mirror = pair.target.branch("origin/main").id();
-          for (long edge : List.of(Keys.firstPosition(mirror), Keys.firstPosition(mirror + 1))) {
-            if (pair.target.cluster.shardAt(edge).getFrom() != edge) {
-              pair.target.cluster.splitAt(edge);
-              pair.target.cluster.awaitHealthy();
-            }
-          }
-          List.of("early", "late").forEach(pair.target.branch("origin/main")::fork);
-          pair.source.populate("main", "weir", 1);
-          pair.sync(0, "main");
-          mergeInto.accept("early");
-          pair.source.populate("main", "dam", 1);
-          loseAtPartner(
-              pair,
-              false,
-              () -> {
-                pair.sync(0, "main");
-                mergeInto.accept("late");
-              });
-          assertThat(pair.target.graph("late").entities()).containsKey("dam0");
-          pair.source.remove("main", "dam0");
-          pair.sync(0, "main");
+          loseASyncThatOneStudyMerged(pair);
 
-          assertThatThrownBy(() -> mergeInto.accept("late"))
+          assertThatThrownBy(() -> mergeMirrorInto(pair, "late"))
               .hasMessageContaining("no longer stored");
-          mergeInto.accept("early");
+          mergeMirrorInto(pair, "early");
           assertThat(pair.target.graph("early")).isEqualTo(pair.source.graph("main"));
         });
+  }
+
+  @Test
+  void snapshotThatMayHaveLostRecordsIsNotSentHomeAsABase() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          loseASyncThatOneStudyMerged(pair);
+          pair.target.populate("late", "gauge", 1);
+
+          new Pump(pair.target.client.remote(), pair.target.workers)
+              .sync(pair.source.client.remote(), "lab", List.of("late"), 0, moved -> {});
+          History.send(pair.source, History.request("lab/late", "main"));
+
+          assertThat(pair.source.graph("main").entities())
+              .containsKeys("weir0", "gauge0")
+              .doesNotContainKey("dam0");
+        });
+  }
+
+  /** Only the study `late` has the lost sync, whose entity the source has since deleted. */
+  private static void loseASyncThatOneStudyMerged(Pair pair) {
+    pair.source.populate("main", "r", 3);
+    pair.sync(0, "main");
+    // Only the mirror's shard is to lose anything.
+    int mirror = pair.target.branch("origin/main").id();
+    for (long edge : List.of(Keys.firstPosition(mirror), Keys.firstPosition(mirror + 1))) {
+      if (pair.target.cluster.shardAt(edge).getFrom() != edge) {
+        pair.target.cluster.splitAt(edge);
+        pair.target.cluster.awaitHealthy();
+      }
+    }
+    List.of("early", "late").forEach(pair.target.branch("origin/main")::fork);
+    pair.source.populate("main", "weir", 1);
+    pair.sync(0, "main");
+    mergeMirrorInto(pair, "early");
+    pair.source.populate("main", "dam", 1);
+    loseAtPartner(
+        pair,
+        false,
+        () -> {
+          pair.sync(0, "main");
+          mergeMirrorInto(pair, "late");
+        });
+    assertThat(pair.target.graph("late").entities()).containsKey("dam0");
+    pair.source.remove("main", "dam0");
+    pair.sync(0, "main");
+  }
+
+  private static void mergeMirrorInto(Pair pair, String study) {
+    History.send(pair.target, History.request("origin/main", study));
   }
 
   /** The survivor has the catalog's changes or those to the copy of main, but not both. */
