@@ -18,6 +18,7 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
@@ -351,6 +352,42 @@ class RevivalOfShardsTest {
           Checks.awaitSettled(cluster, status -> true);
           assertThat(late).allMatch(id -> isSetAside(lost, id));
           assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(201);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      "nothing writes the row of a child whose split the revived catalog never heard of")
+  void aSplitThatOnlyTheSurvivorsCatalogMissedLeavesEveryEntityReadable() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          Checks.create(cluster.client().branch("main"), "e", 200);
+          SimNode catalogLeader = cluster.leaderOf(CatalogMachine.GROUP);
+          int shard =
+              IntStream.range(0, 200)
+                  .map(i -> cluster.shardOf(cluster.client().branch("main"), "e" + i).getId())
+                  .filter(id -> cluster.leaderOf(id) != catalogLeader)
+                  .findFirst()
+                  .orElseThrow();
+          List<SimNode> lost = List.of(catalogLeader, cluster.leaderOf(shard));
+          SimNode survivor =
+              cluster.nodes().stream().filter(node -> !lost.contains(node)).findAny().orElseThrow();
+          survivor.pause();
+          world.network().partition(List.of(survivor.address()), List.of(catalogLeader.address()));
+          var split = SplitRequest.newBuilder().setShard(shard);
+          cluster.client(catalogLeader).call(ClusterGrpc.getSplitShardMethod(), split.build());
+          world.sleep(1500);
+          lost.forEach(SimNode::crash);
+          survivor.resume();
+          world.sleep(15_000);
+
+          assertThat(revive(cluster, new SimNode[] {survivor}, lost, true))
+              .allMatch(revival -> revival.getObstacle().isEmpty());
+          world.sleep(15_000);
+
+          assertThat(Checks.entities(cluster.client(survivor).branch("main"))).isEqualTo(201);
         });
   }
 
