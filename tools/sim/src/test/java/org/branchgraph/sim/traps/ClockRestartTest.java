@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
@@ -24,6 +25,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Outages whose length the clocks do not show, since they are slow or set back afterwards. */
 class ClockRestartTest {
@@ -130,6 +132,29 @@ class ClockRestartTest {
             }
           }
           assertThat(Collections.min(Promise.awaitAll(snapshots))).isBetween(last, NONE - 1);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a shard counts as resumed only once the steward has reached its leader directly")
+  void oneBrokenLinkAfterAFullStopLeavesWeakReadsFresh() {
+    Seeds.run(
+        2,
+        world -> {
+          SimSpec spec = SimSpec.of(3).withRules(each -> each.setReplicas(1).setBalance(false));
+          SimCluster cluster = SimCluster.start(world, spec);
+          SimBranch main = cluster.client().branch("main");
+          SimNode steward = cluster.leaderOf(CatalogMachine.GROUP);
+          SimNode far = cluster.nodes().stream().filter(n -> n != steward).findAny().orElseThrow();
+          world.sleep(5000);
+          cluster.nodes().forEach(SimNode::crash);
+          world.sleep(10_000);
+          world.network().partition(List.of(steward.address()), List.of(far.address()));
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(30_000);
+
+          main.write(tx -> tx.set("root", Map.of("level", 1)));
+          assertThat(freshSnapshot(main)).isNotEqualTo(NONE);
         });
   }
 
