@@ -326,6 +326,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [reused-commit-id](bug-reused-commit-id.md) | Two commits with one id were taken for one, or both acknowledged |
 | [reused-id-blocks-merges](bug-reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](bug-reused-ids-in-merges.md) | An id that was used again after collection confused merges |
+| [revive-orphans-a-child](bug-revive-orphans-a-child.md) | After `revive`, the child of a split that the catalog missed cannot be reached |
 | [revive-reports-its-plan](bug-revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
 | [revived-catalog-forgets-a-run](bug-revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
 | [revived-mirror-stays-a-base](bug-revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |

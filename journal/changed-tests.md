@@ -417,3 +417,8 @@ A second model read these changes, and those to `RevivedPartnerTest.loseAtPartne
 | --- | --- |
 | Four marked tests of `OtherLinksTest` | They asked for the right links without an option, from branches that another history leaves too. Their successors in `DoubtfulLinksTest` ask for a refusal, and for the same links after the option. Narrower forms of two stay marked. |
 | `SeveralTablesTest` | Stricter. A canal must stay even if a river's row has named its ends. |
+
+## The river's doubtful links, read again
+
+A second model found no test weaker that had passed before. One successor of a marked test, `aReachWhosePropsAreGoneDoesNotLeaveItsLinkBetweenOtherJunctions`, only counted the new link. It now demands the exact links,
+after the old one has been removed as the refusal advises.

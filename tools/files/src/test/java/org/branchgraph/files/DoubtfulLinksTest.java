@@ -152,7 +152,9 @@ class DoubtfulLinksTest extends RiverTables {
     link("a", "link", "b", "8");
     river(table);
 
-    assertThat(links()).contains("a link b 8").hasSize(ends.endsWith("d") ? 2 : 1);
+    assertThat(links())
+        .isEqualTo(
+            ends.endsWith("d") ? List.of("a link b 8", "c link d 7") : List.of("a link b 8"));
   }
 
   @Test

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.branchgraph.pump.Pump;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fork holds commits that its source lost, and one cluster is restored before it is merged. */
 class RestoredRescueTest {
