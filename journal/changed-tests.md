@@ -422,3 +422,7 @@ A second model read these changes, and those to `RevivedPartnerTest.loseAtPartne
 
 A second model found no test weaker that had passed before. One successor of a marked test, `aReachWhosePropsAreGoneDoesNotLeaveItsLinkBetweenOtherJunctions`, only counted the new link. It now demands the exact links,
 after the old one has been removed as the refusal advises.
+
+## Copying a running node's log
+
+`SnapshotTest.aHalfLoadedSnapshotIsFinishedAtRestart` failed once because the node renewed its seal, under another name, while `TestNode.backUp` copied the folder. That helper now lists the files again. No assertion has changed. No second reader has checked this.

@@ -13,6 +13,7 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -167,7 +168,12 @@ final class TestNode implements RaftReplication.Alarms {
     Path copy = Files.createTempDirectory(logFolder.getParent(), "backup");
     for (Path file : logFiles("")) {
       if (!file.toString().endsWith(".spare")) {
-        Files.copy(file, copy.resolve(file.getFileName()));
+        try {
+          Files.copy(file, copy.resolve(file.getFileName()));
+        } catch (NoSuchFileException replaced) {
+          // A running node renews its seal under another name, so the list is out of date.
+          return backUp();
+        }
       }
     }
     return new Backup(copy, store.afterCrash());
