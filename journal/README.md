@@ -196,6 +196,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
+| [flush-returns-early](bug-flush-returns-early.md) | A flush that overlapped another could return before its data was on disk |
 | [folder-parts-skipped](bug-folder-parts-skipped.md) | Parts of a folder were skipped silently |
 | [foreign-folder](bug-foreign-folder.md) | One folder of another cluster made the healthy nodes set their data aside |
 | [fork-of-mirror-moves-the-clock](bug-fork-of-mirror-moves-the-clock.md) | A fork of a mirror moves the partner's clock |

@@ -15,7 +15,7 @@ so the client first asks other nodes. That also holds when the clocks were right
 Nothing is checked until the first row is written, a second or two after the founding or upgrade, nor on a node whose copy of the catalog a crash has taken back to before then.
 
 **A bug that the fix brought, and that is open.** A model that tested it broke the link between the catalog's node and a shard's leader across a full stop, with one replica. Every shard ran, but weak reads counted as stale until the link was back:
-`Eras` needs the leader's report, and a survey takes no detour. The fix stays, since a stamp that lacks commits is worse. Letting the survey take detours has not been tried.
+`Eras` needs the leader's report, and a survey takes no detour. With three replicas one broken link did no harm in six tries, but a partition that cut the catalog's nodes from the others did, in its one run. The fix stays, since a stamp that lacks commits is worse. Letting the survey take detours has not been tried.
 
 **Other ways.** None was built. Each gateway could ask the shards itself, but on a wide branch that costs nodes times shards just after a restart. Waiting only for the first seconds would miss a shard whose nodes come back later, which is the likely case.
 

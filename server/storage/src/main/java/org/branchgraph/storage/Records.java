@@ -46,6 +46,9 @@ final class Records implements AutoCloseable {
   private final Path dir;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
+  /** Flushes take turns, or each could keep the others waiting for its buffers. */
+  private final Object flushing = new Object();
+
   /** For both tables and tiers. */
   private final AtomicLong lastNumber = new AtomicLong();
 
@@ -310,9 +313,7 @@ final class Records implements AutoCloseable {
       gone = List.copyOf(obsolete);
       obsolete.clear();
     }
-    try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-      db.flush(options, families);
-    }
+    flushFamilies();
     Manifest.noteFlush(db);
     for (Table table : gone) {
       Files.deleteIfExists(table.path);
@@ -320,8 +321,29 @@ final class Records implements AutoCloseable {
     }
   }
 
+  /** RocksDB's wait for an atomic flush can end with an earlier one that was under way. */
+  private void flushFamilies() throws RocksDBException {
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      synchronized (flushing) {
+        do {
+          db.flush(options, families);
+        } while (hasFullBuffers());
+      }
+    }
+  }
+
+  private boolean hasFullBuffers() throws RocksDBException {
+    for (ColumnFamilyHandle each : families) {
+      if (db.getLongProperty(each, "rocksdb.num-immutable-mem-table") > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Makes a folder of hard links to RocksDB's files, and to the tables that they name. */
   synchronized void linkTo(Path folder) throws IOException, RocksDBException {
+    flushFamilies();
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       checkpoint.createCheckpoint(folder.toString());
     }
