@@ -156,6 +156,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | --- | --- |
 | [absence-rewritten-after-a-restart](bug-absence-rewritten-after-a-restart.md) | A short absence became a day long after a restart |
 | [absent-founders](bug-absent-founders.md) | Nodes that had stopped became founders |
+| [absent-replica-vouches-for-deleted-branch](bug-absent-replica-vouches-for-deleted-branch.md) | A replica that was thought absent vouched for a deleted branch |
 | [add-conflicts-after-a-read](bug-add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
 | [age-across-eras](bug-age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
 | [age-before-large-merge](bug-age-before-large-merge.md) | A read from before a large merge claimed to be the present |

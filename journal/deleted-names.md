@@ -30,6 +30,7 @@ costs one more read of a nearby replica when it begins.
 
 So that a dead replica should not add 2 s to every deletion, its lease was counted from the first survey that its node had missed. One seed in six then read a deleted branch:
 a node was frozen again before the catalog had noted its return. The short cut now needs a node that also refuses connections, and 40 seeds pass.
+That was [still wrong](bug-absent-replica-vouches-for-deleted-branch.md), and the short cut is gone.
 
 ## What remains
 

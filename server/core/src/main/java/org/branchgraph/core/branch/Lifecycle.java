@@ -25,7 +25,6 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.cluster.Absences;
 import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Deadline;
@@ -257,12 +256,8 @@ public record Lifecycle(Gateway gateway) {
 
   /** Waits until the replica has come as far as its leader, or is too old to serve weak reads. */
   private void awaitReplica(String node, ReplicaStatus leader, Deadline deadline) {
-    // The lease of a node that is down or cut off has been running since it fell silent.
-    long silent =
-        gateway.rpc().reaches(node)
-            ? Long.MAX_VALUE
-            : Absences.since(gateway.catalog().view(), node);
-    Deadline lease = leaseFrom(Math.min(leader.getClock(), silent));
+    // However long the node has been silent to others, its leader may have fed it until now.
+    Deadline lease = leaseFrom(leader.getClock());
     int shard = leader.getShard().getId();
     StatusRequest request = StatusRequest.getDefaultInstance();
     for (int tries = 0; !lease.passed(); tries++) {

@@ -11,17 +11,11 @@ import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's record of the nodes that stopped answering in the last day. */
-public final class Absences {
+final class Absences {
   /** Keyed by peer address. */
   private static final Table<Absence> TABLE = new Table<>("absence", Absence.parser());
 
   private Absences() {}
-
-  /** The stamp since which the node has missed every survey; the maximum if it answers. */
-  public static long since(CatalogView view, String node) {
-    Absence last = view.get(TABLE, node);
-    return last == null || last.getUntil() != 0 ? Long.MAX_VALUE : last.getSince();
-  }
 
   static void plan(Census census, Attendance attendance, Plan plan, long now) {
     for (NodeRow node : census.nodes()) {

@@ -118,6 +118,38 @@ class DeletedNamesTest {
     Seeds.run(4, world -> deleteDuringMove(world, false));
   }
 
+  @Test
+  void aReplicaThatOnlyItsLeaderHasReachedDoesNotVouchForADeletedBranch() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimNode steward = cluster.leaderOf(0);
+          SimClient owner = cluster.client(steward).withTimeout(30_000);
+          SimBranch fork = owner.branch("main").fork("study");
+          SimNode leader = cluster.leaderOf(cluster.shardOf(fork, Keys.ROOT).getId());
+          assertThat(leader).isNotEqualTo(steward);
+          SimNode away =
+              cluster.nodes().stream()
+                  .filter(node -> !node.equals(steward) && !node.equals(leader))
+                  .findAny()
+                  .orElseThrow();
+          SimClient reader = cluster.client(away).withTimeout(1000);
+          reader.branch("study");
+
+          cluster.isolate(List.of(away));
+          world.sleep(12_000);
+          world.network().mend(leader.address(), away.address());
+          world.network().mend(away.address(), leader.address());
+          fork.write(tx -> tx.set(Keys.ROOT, Map.of("level", 1)));
+          world.sleep(500);
+          cluster.isolate(List.of(away));
+          owner.deleteBranch("study");
+
+          assertThat(reader.branch("study").info().getUnconfirmed()).isTrue();
+        });
+  }
+
   private static void deleteDuringMove(World world, boolean cutsOffJoiner) {
     SimCluster cluster = SimCluster.start(world, SimSpec.of(NODES).withLanes(1));
     SimBranch fork = cluster.client().branch("main").fork("study");
