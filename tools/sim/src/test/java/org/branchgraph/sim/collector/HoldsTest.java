@@ -16,6 +16,8 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open transaction sees its whole snapshot, and keeps what it has read. */
 class HoldsTest {
@@ -171,6 +173,61 @@ class HoldsTest {
           tx.set("root", Map.of("saw", "a"));
           assertThat(ClientError.codeOf(tx::commit))
               .isIn(ErrorCode.UNAVAILABLE, ErrorCode.EXPIRED, ErrorCode.CONFLICT);
+        });
+  }
+
+  @Test
+  void nodeThatTheCoordinatorHasNotHeardOfKeepsWhatItsTransactionsHaveRead() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b");
+          scene.age();
+          SimNode coordinator = scene.cluster.bystander();
+          Runnable feed = scene.cluster.starveOfCatalog(coordinator);
+          // The answer to a call that is under way still arrives.
+          scene.without(coordinator).main.fork("news");
+          scene.without(coordinator).client.deleteBranch("news");
+          SimNode joined = scene.cluster.addNode();
+          scene.world.await("it to join", 30_000, joined::isReady);
+          SimTransaction tx = scene.cluster.client(joined).branch("main").strong();
+          present(tx, "a");
+
+          scene.sweep(coordinator, scene.main, List.of("a", "b"), () -> {});
+          feed.run();
+
+          assertThat(entities(scene.main)).containsExactly("a", "b");
+          tx.link("root", "to", "a");
+          tx.commit();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get", "scan", "links from", "links to"})
+  void whatIsReadUnderAnOverdueFlagIsHeldThroughLaterPasses(String read) {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "root>live", "a>b>live", "c");
+          SimTransaction older = scene.main.strong();
+          present(older, "root");
+          scene.age();
+          assertThat(scene.collect().getDeferred()).isEqualTo(3);
+          scene.world.sleep(WAIT_MILLIS + 1000);
+          SimTransaction tx = scene.world.seed() % 2 == 0 ? scene.main.weak() : scene.main.strong();
+          switch (read) {
+            case "get" -> present(tx, "a");
+            case "scan" -> tx.scan();
+            case "links from" -> tx.linksFrom("a");
+            default -> tx.linksTo("b");
+          }
+          older.rollback();
+          scene.collect();
+          scene.world.sleep(WAIT_MILLIS + 1000);
+          scene.collect();
+
+          assertThat(entities(scene.main)).contains("a", "b");
+          assertThat(entities(scene.main).contains("c")).isEqualTo(read.equals("scan"));
+          tx.link("root", "to", "a");
+          tx.commit();
         });
   }
 

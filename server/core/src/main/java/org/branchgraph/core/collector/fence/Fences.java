@@ -109,13 +109,16 @@ public final class Fences {
     unbroken = lane.deadline(2 * POLL_MILLIS_MAX);
     long began = lane.nanos();
     long oldestPossible = gateway.ages().ago(LIFETIME);
+    Deadline deadline = lane.deadline(ANSWER_MILLIS);
+    boolean current = lane.spawn(() -> gateway.catalog().refresh(deadline)).settle() == null;
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
     for (String node : nodesWithClients()) {
       asked.put(node, ask(node, request));
     }
     List<String> answered = new ArrayList<>();
     List<FenceReport> reports = new ArrayList<>();
-    long unheardSince = Long.MAX_VALUE;
+    // An old copy of the catalog may lack a node that has joined, or come back.
+    long unheardSince = current ? Long.MAX_VALUE : oldestPossible;
     for (Map.Entry<String, Promise<FenceReport>> each : asked.entrySet()) {
       if (each.getValue().settle() == null) {
         heardNanos.put(each.getKey(), began);
@@ -134,19 +137,10 @@ public final class Fences {
     return new Poll(request.getStamp(), combine(reports), answered, unheardSince);
   }
 
-  /** A node that comes back clears its mark first, and then begins no transaction in the past. */
+  /** A node that joins or comes back says so first, and then begins no transaction in the past. */
   private Collection<String> nodesWithClients() {
-    Map<String, NodeRow> nodes = nodes();
-    if (nodes.values().stream().anyMatch(NodeRow::getStopped)) {
-      Deadline deadline = lane.deadline(ANSWER_MILLIS);
-      boolean current = lane.spawn(() -> gateway.catalog().refresh(deadline)).settle() == null;
-      nodes = Maps.filterValues(nodes(), node -> !(current && node.getStopped()));
-    }
-    return nodes.keySet();
-  }
-
-  private Map<String, NodeRow> nodes() {
-    return gateway.catalog().view().rows(Table.NODES, "");
+    Map<String, NodeRow> nodes = gateway.catalog().view().rows(Table.NODES, "");
+    return Maps.filterValues(nodes, node -> !node.getStopped()).keySet();
   }
 
   private long silentMillis(String node, long nanos) {
