@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Keys;
@@ -50,6 +52,9 @@ final class LayerScan {
 
   /** If set, the stored entities at other positions are passed over. */
   private final long @Nullable [] positions;
+
+  /** While stages drain: for each record whose history was cut short, the oldest stamp taken. */
+  private final Map<ByteString, Long> cutAt = new HashMap<>(0);
 
   private boolean usesRows;
   private boolean mayWait = true;
@@ -218,8 +223,10 @@ final class LayerScan {
       validUntil = Math.min(validUntil, at - 1);
       return page(span, stage + 1);
     }
-    Span covered = Spans.covered(span, pending);
-    Page page = StagedRecords.merge(pending, page(covered, stage + 1), spec.getHistory());
+    Page stored = page(Spans.covered(span, pending), stage + 1);
+    // A reader goes on below the oldest version that it gets, so there must be no gap above that.
+    Page adjoining = Pages.retain(pending, record -> cutAt.getOrDefault(record.key(), 0L) <= at);
+    Page page = StagedRecords.merge(adjoining, stored, spec.getHistory());
     visited += pending.getCount();
     bytes += pending.bytes();
     return page;
@@ -364,6 +371,9 @@ final class LayerScan {
       } else if (recent && spec.getSuperseded()) {
         Skips.downTo(cursor, key, since);
       } else {
+        if (recent && spec.getHistory() && !staged.isEmpty()) {
+          cutAt.put(Keys.recordKey(key), version);
+        }
         Skips.record(cursor, key);
         return;
       }

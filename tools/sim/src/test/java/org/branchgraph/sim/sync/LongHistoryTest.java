@@ -45,7 +45,7 @@ class LongHistoryTest {
             main.write(tx -> tx.set("a", Map.of("series", value)));
             pair.sync(0, "main");
           }
-          List<Long> listed = history(pair.target, "origin/main");
+          List<Long> listed = history(pair.target, "origin/main", "a");
           assertThat(listed)
               .hasSizeGreaterThan(1)
               .doesNotHaveDuplicates()
@@ -65,13 +65,13 @@ class LongHistoryTest {
             Map<String, Object> changed = props.apply(i);
             stamps.add(main.write(tx -> tx.set("a", changed)));
           }
-          assertThat(history(site, "main")).isEqualTo(stamps.reversed());
+          assertThat(history(site, "main", "a")).isEqualTo(stamps.reversed());
         });
   }
 
   /** Also checks that each revision starts where the one before it ended. */
-  private static List<Long> history(Site site, String branch) {
-    var request = HistoryRequest.newBuilder().setBranch(branch).setId("a");
+  static List<Long> history(Site site, String branch, String id) {
+    var request = HistoryRequest.newBuilder().setBranch(branch).setId(id);
     List<Long> listed = new ArrayList<>();
     Revision later = null;
     Revisions page;

@@ -1,10 +1,13 @@
 package org.branchgraph.sim.sync;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,6 +18,8 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -30,6 +35,8 @@ import org.junit.jupiter.api.Test;
 class StagedMergeTest {
   private static final int GRIDS = 24;
   private static final List<String> IDS = IntStream.range(0, GRIDS).mapToObj(i -> "r" + i).toList();
+  private static final String DRAINED_LAST =
+      Collections.max(IDS, comparing(Keys::header, Spans.ORDER));
 
   @Test
   void readsAndEditsSeeWhatIsNotDrainedYet() {
@@ -92,6 +99,23 @@ class StagedMergeTest {
           site.branch("main").write(tx -> IDS.forEach(id -> tx.unlink(id, "drains", "root")));
 
           assertThat(site.restoredAs("heir").graph("main")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
+  void historyHasEveryEditOfWhatIsNotDrainedYet() {
+    play(
+        site -> {
+          merge(site);
+          SimBranch main = site.branch("main");
+          List<Long> stamps = new ArrayList<>();
+          // They take more bytes than a shard sends of one record at a time.
+          for (int i = 0; i < 7; i++) {
+            Map<String, String> props = Map.of("wet", i + "x".repeat(1 << 20));
+            stamps.add(main.write(tx -> tx.set(DRAINED_LAST, props)));
+          }
+
+          assertThat(LongHistoryTest.history(site, "main", DRAINED_LAST)).containsAll(stamps);
         });
   }
 
