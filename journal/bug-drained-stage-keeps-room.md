@@ -1,9 +1,11 @@
-# A drained stage keeps its room
+# A drained stage kept its room
 
-**Still open. Found by** a model, testing independently. After a merge of 400 MB, a quiet node kept 400 MB more than its branches needed. After one of 900 MB the room came back by itself.
+**Found by** a model, testing independently. After a merge of 400 MB, a quiet node kept 400 MB more than its branches needed. After one of 900 MB the room came back by itself.
 
-**Cause.** `Stages.end` deletes a range of the metadata, and `Reclaimer` compacts only the ranges of records.
+**Cause.** `Stages.end` deletes a range of the metadata, and `Reclaimer` compacted only the ranges of records.
 
-**What a fix needs.** `Reclaimer` should free a shard's range of stages once one has ended. This has not been tried.
+**Fix.** `Reclaimer` compacts the range of each stage that has ended, drained or abandoned, and tries again if there was no room for that.
 
-**Test.** `StagedRoomTest`, marked as expected to fail.
+**Cost.** One compaction of the metadata on each replica for each stage, on a busy node too.
+
+**Test.** `StagedRoomTest`. As first written it merged too little to make a stage, so no fix could have passed it. It now asks for small pieces.

@@ -1,6 +1,6 @@
 # `history` skipped commits just after a large merge
 
-**Found by** a model, reading the code, as a lead. A test in the simulation confirmed it.
+**Found by** a model, reading the code, as a lead. A test in the simulation confirmed it, and another model, testing independently, showed it on a real cluster.
 
 **How it showed.** A record that a large merge had written was rewritten many times before the merge's [stage](staged-commits.md) had drained. `history` left some of those commits out.
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -55,6 +56,11 @@ public final class Headroom {
     }
   }
 
+  /** Whether a stage may store its next piece, which ranks with deletions too. */
+  boolean admitsDrain(ReplicatedLog log, LongSupplier bytes) {
+    return accounts.isEmpty() || take(log, bytes.getAsLong(), false).isEmpty();
+  }
+
   private static boolean addsData(Writes writes) {
     PageCursor write = writes.cursor();
     while (write.valid() && (!write.isLive() || write.part().isCollectors())) {
@@ -63,8 +69,20 @@ public final class Headroom {
     return write.valid();
   }
 
-  /** A full disk in the minority stops no commit, any more than a dead node does. */
   private void admit(ReplicatedLog log, long bytes, boolean grows) {
+    List<Member> full = take(log, bytes, grows);
+    if (!full.isEmpty()) {
+      throw UNAVAILABLE.because(
+          "the disks of %s are full; free or add space, see `branchgraph status`"
+              .formatted(full.stream().map(Member::getNode).toList()));
+    }
+  }
+
+  /**
+   * Takes the room, or else returns the members that lack it. A full disk in the minority stops no
+   * commit, any more than a dead node does.
+   */
+  private List<Member> take(ReplicatedLog log, long bytes, boolean grows) {
     List<Member> members = log.members();
     List<Member> full = new ArrayList<>(members);
     full.removeIf(member -> hasRoom(member, COPIES * bytes, grows));
@@ -72,9 +90,7 @@ public final class Headroom {
       List<Member> lagging = log.lagging();
       long fit = members.stream().filter(m -> !full.contains(m) && !lagging.contains(m)).count();
       if (2 * fit <= members.size()) {
-        throw UNAVAILABLE.because(
-            "the disks of %s are full; free or add space, see `branchgraph status`"
-                .formatted(full.stream().map(Member::getNode).toList()));
+        return full;
       }
     }
     for (Member member : members) {
@@ -83,6 +99,7 @@ public final class Headroom {
         account.spareBytes().addAndGet(-COPIES * bytes);
       }
     }
+    return List.of();
   }
 
   /** What adds no data may use half of the reserve. */

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final long LOCK_WAIT_MILLIS = 2000;
+  private static final long NO_ROOM_PAUSE_MILLIS = 250;
 
   /** A larger commit is likely to miss some row, and would then be checked twice. */
   private static final int POSITIONS_AT_ONCE = 64;
@@ -373,17 +374,23 @@ final class Leader {
 
   /** Keeps committed stages draining, one piece at a time so that commits get in between. */
   void drain() {
-    if (!draining && !state.stages.committed(0).isEmpty()) {
-      draining = true;
+    if (draining || state.stages.committed(0).isEmpty()) {
+      return;
+    }
+    draining = true;
+    if (replica.headroom.admitsDrain(replica.log(), state.stages::nextPieceBytes)) {
       proposer
           .append(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setDrain(true)).build())
-          .onDone(
-              done -> {
-                draining = false;
-                if (done.failure() == null) {
-                  drain();
-                }
-              });
+          .onDone(done -> resumeDrain(done.failure() == null));
+    } else {
+      replica.lane.schedule(NO_ROOM_PAUSE_MILLIS, () -> resumeDrain(equals(replica.leader())));
+    }
+  }
+
+  private void resumeDrain(boolean leading) {
+    draining = false;
+    if (leading) {
+      drain();
     }
   }
 

@@ -45,6 +45,7 @@ public final class Replica implements StateMachine {
   final Locks locks = new Locks();
   final ShardState state;
   final Rows rows;
+  final Headroom headroom;
   final LongConsumer tokenCheck;
   final TypeIndex types = new TypeIndex(this);
 
@@ -81,12 +82,14 @@ public final class Replica implements StateMachine {
       Replicas.Listener listener,
       RowCache cache,
       RecentPast past,
+      Headroom headroom,
       LongConsumer tokenCheck) {
     this.id = id;
     this.lane = lane;
     this.store = store;
     this.clock = clock;
     this.listener = listener;
+    this.headroom = headroom;
     this.tokenCheck = tokenCheck;
     openedNanos = lane.nanos();
     rows = new Rows(this, cache, past);
@@ -280,6 +283,11 @@ public final class Replica implements StateMachine {
   /** About how much has been removed from the store since {@link #reclaiming}. */
   public long freedBytes() {
     return state.freedBytes;
+  }
+
+  /** The ranges of the stages that have ended since the last call. */
+  public List<KeyRange> takeEndedStages() {
+    return state.stages.takeEnded();
   }
 
   /** Since it opened, whether it led or followed. */

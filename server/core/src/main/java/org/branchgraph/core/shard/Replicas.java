@@ -169,6 +169,7 @@ public final class Replicas {
             listener,
             cache,
             past,
+            headroom,
             token -> tokenCheck.accept(token));
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
     replicas.put(shard, replica);

@@ -59,6 +59,10 @@ record StagedRecords(Store store, MetaKeys keys, Stage stage) {
     return page.build();
   }
 
+  Page nextPiece() {
+    return page(Spans.all(), 0, this::withContent);
+  }
+
   /** It stays without if the stage has none for it, or has been drained meanwhile. */
   Version withContent(Version record) {
     byte[] content =

@@ -3,6 +3,7 @@ package org.branchgraph.core.shard;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +37,7 @@ final class Stages {
   private final MetaKeys keys;
   private final Prepares prepares;
   private final Map<Long, Stage> stages = new TreeMap<>();
+  private final List<KeyRange> ended = new ArrayList<>();
 
   Stages(Store store, MetaKeys keys, Prepares prepares) {
     this.store = store;
@@ -45,6 +47,15 @@ final class Stages {
 
   void load(Stage stage) {
     stages.put(stage.getId(), stage);
+    if (stage.getPhase() == Stage.Phase.ENDED) {
+      ended.add(keys.allStaged(stage.getId()));
+    }
+  }
+
+  List<KeyRange> takeEnded() {
+    List<KeyRange> taken = List.copyOf(ended);
+    ended.clear();
+    return taken;
   }
 
   void clear() {
@@ -165,7 +176,7 @@ final class Stages {
    */
   void drain(Batch batch, BiConsumer<Stage, Writes> layer) {
     for (StagedRecords records : committed(0)) {
-      Page page = records.page(Spans.all(), 0, records::withContent);
+      Page page = records.nextPiece();
       layer.accept(records.stage(), Writes.of(Pages.versions(page)));
       if (page.isLast()) {
         end(records.stage(), batch);
@@ -173,6 +184,11 @@ final class Stages {
         put(records.stage().toBuilder().setDrainedTo(page.getResume()), batch);
       }
     }
+  }
+
+  /** How much the next {@link #drain} hands over. */
+  long nextPieceBytes() {
+    return committed(0).stream().mapToLong(records -> records.nextPiece().bytes()).sum();
   }
 
   /** Ends the open ones of the layer; for layer 0, of every layer. */

@@ -21,11 +21,15 @@ import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Room;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.SimStore;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -138,6 +142,31 @@ class StagedMergeTest {
           assertThat(pass.getProblem()).isEmpty();
           assertThat(pass.getUnreachableList()).isEmpty();
           assertThat(pass.getGarbageList()).isEmpty();
+        });
+  }
+
+  @Test
+  void drainWaitsWhileTheDiskIsAllButFull() {
+    play(
+        site -> {
+          merge(site);
+          SimStore store = site.cluster.node(0).host().store();
+          store.setRoom(new Room(400 << 20, 10 << 20, 0));
+          site.world.sleep(3000);
+          KeyRange contents =
+              KeyRange.ofPositions(
+                  Column.CONTENT,
+                  Keys.firstPosition(Charter.MAIN_ID),
+                  Keys.firstPosition(Charter.MAIN_ID + 1));
+          long stored = store.approximateBytes(contents);
+          site.world.sleep(30_000);
+
+          assertThat(store.approximateBytes(contents)).isEqualTo(stored);
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+          store.setRoom(Room.ENDLESS);
+          site.world.sleep(30_000);
+          assertThat(store.approximateBytes(contents)).isGreaterThan(stored);
+          site.assertSound();
         });
   }
 

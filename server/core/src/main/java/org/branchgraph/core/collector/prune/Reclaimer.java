@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.prune;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,9 @@ public final class Reclaimer {
   /** The shards for whose last compaction there was no room. */
   private final Set<Integer> owed = new HashSet<>();
 
+  /** Nothing in them lives, so they are always worth it. */
+  private final List<KeyRange> endedStages = new ArrayList<>();
+
   private boolean hasBeenFull;
 
   public Reclaimer(Lane lane, Replicas replicas, Store store, CommitRate commits) {
@@ -57,6 +61,7 @@ public final class Reclaimer {
       hasBeenFull = true;
       replicas.all().forEach(replica -> owed.add(replica.id()));
     }
+    reclaimStages();
     for (Replica replica : replicas.all()) {
       // A replica can lose its state while the store is asked for its size.
       if (replica.hasState()
@@ -66,6 +71,12 @@ public final class Reclaimer {
       }
     }
     lane.sleep(REST_PER_WORK * (lane.nanos() - began) / 1_000_000);
+  }
+
+  /** One for which there is no room waits for the next round. */
+  private void reclaimStages() {
+    replicas.all().forEach(replica -> endedStages.addAll(replica.takeEndedStages()));
+    endedStages.removeIf(range -> lane.offload(() -> store.reclaim(range)).await());
   }
 
   private boolean isWorthwhile(Replica replica, Room room) {
