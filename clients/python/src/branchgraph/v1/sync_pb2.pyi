@@ -109,14 +109,23 @@ class GlobalSnapshot(_message.Message):
     def __init__(self, branch: _Optional[int] = ..., stamp: _Optional[int] = ..., cluster: _Optional[int] = ...) -> None: ...
 
 class HeldBranch(_message.Message):
-    __slots__ = ["branch", "name", "published"]
+    __slots__ = ["branch", "name", "planned_at", "published"]
+    class PlannedAtEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    PLANNED_AT_FIELD_NUMBER: _ClassVar[int]
     PUBLISHED_FIELD_NUMBER: _ClassVar[int]
     branch: SourceBranch
     name: str
+    planned_at: _containers.ScalarMap[int, int]
     published: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Holdings(_message.Message):
     __slots__ = ["bases", "branches", "cluster", "origin", "unfinished"]
@@ -136,8 +145,34 @@ class ListPartnersRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
 
+class Losses(_message.Message):
+    __slots__ = ["cluster", "origin", "plans", "stamps"]
+    class PlansEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class StampsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    PLANS_FIELD_NUMBER: _ClassVar[int]
+    STAMPS_FIELD_NUMBER: _ClassVar[int]
+    cluster: int
+    origin: str
+    plans: _containers.ScalarMap[int, int]
+    stamps: _containers.ScalarMap[int, int]
+    def __init__(self, cluster: _Optional[int] = ..., plans: _Optional[_Mapping[int, int]] = ..., stamps: _Optional[_Mapping[int, int]] = ..., origin: _Optional[str] = ...) -> None: ...
+
 class Manifest(_message.Message):
-    __slots__ = ["all_listed_at", "branches", "complete", "globs", "lost_stamps", "since", "stamp"]
+    __slots__ = ["all_listed_at", "branches", "complete", "globs", "losses", "lost_stamps", "since", "stamp"]
     class AllListedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -199,6 +234,7 @@ class Manifest(_message.Message):
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     GLOBS_FIELD_NUMBER: _ClassVar[int]
+    LOSSES_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -206,10 +242,11 @@ class Manifest(_message.Message):
     branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
     complete: bool
     globs: _containers.RepeatedScalarFieldContainer[str]
+    losses: _containers.RepeatedCompositeFieldContainer[Losses]
     lost_stamps: _containers.ScalarMap[int, int]
     since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., losses: _Optional[_Iterable[_Union[Losses, _Mapping]]] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ["name"]
@@ -279,7 +316,7 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "bases", "branch", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "predecessors", "stops", "unrecorded"]
+    __slots__ = ["base", "base_stamp", "bases", "branch", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "losses", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "stops", "unrecorded"]
     class GivenUpEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -295,6 +332,13 @@ class Run(_message.Message):
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class LostStampsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class PlannedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -317,10 +361,12 @@ class Run(_message.Message):
     GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
     IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    LOSSES_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     MIRRORED_AT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     OF_BACKUP_FIELD_NUMBER: _ClassVar[int]
+    PLANNED_AT_FIELD_NUMBER: _ClassVar[int]
     PREDECESSORS_FIELD_NUMBER: _ClassVar[int]
     STOPS_FIELD_NUMBER: _ClassVar[int]
     UNRECORDED_FIELD_NUMBER: _ClassVar[int]
@@ -333,14 +379,16 @@ class Run(_message.Message):
     given_up: _containers.ScalarMap[int, int]
     imports_kept_from: int
     inherited_until: _containers.ScalarMap[int, int]
+    losses: _containers.RepeatedCompositeFieldContainer[Losses]
     lost_stamps: _containers.ScalarMap[int, int]
     mirrored_at: int
     name: str
     of_backup: bool
+    planned_at: _containers.ScalarMap[int, int]
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
     unrecorded: _containers.ScalarMap[int, int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., unrecorded: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., unrecorded: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., losses: _Optional[_Iterable[_Union[Losses, _Mapping]]] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]

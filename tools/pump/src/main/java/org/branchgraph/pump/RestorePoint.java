@@ -5,12 +5,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Glob;
+import org.branchgraph.api.Losses;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Manifest.Entry;
 import org.branchgraph.api.Run;
@@ -46,7 +48,19 @@ final class RestorePoint {
     Set<Manifest> given = new HashSet<>(manifests);
     oldestFirst.forEach(manifest -> point.add(manifest, given.contains(manifest)));
     unlisted.stream().filter(Run::getOfBackup).forEach(point::requireSuperseded);
-    return point.merged();
+    Set<Losses> losses = new LinkedHashSet<>();
+    manifests.forEach(manifest -> losses.addAll(losses(manifest)));
+    return point.merged().addAllLosses(losses).build();
+  }
+
+  /** Up to release 0.3.1 a backup listed only those of its own cluster. */
+  private static List<Losses> losses(Manifest backup) {
+    if (backup.getLossesCount() > 0 || backup.getBranchesCount() == 0) {
+      return backup.getLossesList();
+    }
+    long cluster = backup.getBranches(0).getBranch().getCluster();
+    return List.of(
+        Losses.newBuilder().setCluster(cluster).putAllPlans(backup.getLostStampsMap()).build());
   }
 
   /**
@@ -111,7 +125,7 @@ final class RestorePoint {
     }
   }
 
-  private Manifest merged() {
+  private Manifest.Builder merged() {
     Map<SourceBranch, Entry.Builder> entries = new LinkedHashMap<>();
     Map<Long, List<Manifest>> newestFirst = new TreeMap<>(Comparator.reverseOrder());
     for (Goal goal : goals.values()) {
@@ -134,7 +148,7 @@ final class RestorePoint {
       }
     }
     entries.values().forEach(merged::addBranches);
-    return merged.putAllAllListedAt(allListedAt).build();
+    return merged.putAllAllListedAt(allListedAt);
   }
 
   /** A later backup's forks may stand on merges that the branch, as it is restored, lacks. */

@@ -34,6 +34,7 @@ final class BackupPlanner {
   private final CatalogView catalog;
   private final Retained retained;
   private final Depths depths;
+  private final long plannedAt;
   private final Map<SourceBranch, Chain> chains = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
@@ -47,7 +48,9 @@ final class BackupPlanner {
       Retained retained,
       BackupContents earlier,
       List<NamedSnapshot> goals,
+      long plannedAt,
       Collection<Snapshot> kept) {
+    this.plannedAt = plannedAt;
     this.catalog = catalog;
     this.retained = retained;
     depths = new Depths(catalog);
@@ -148,7 +151,7 @@ final class BackupPlanner {
     chain.addAllStops(stops).addEnds(stops.last());
     waves
         .computeIfAbsent(wave, unused -> SyncPlan.Wave.newBuilder())
-        .addRuns(Runs.whole(run.addAllStops(stops)));
+        .addRuns(Runs.whole(Runs.stopAt(catalog, run, stops, plannedAt)));
   }
 
   private static Chain.Builder only(Chain chain, Predicate<Long> stays) {

@@ -43,7 +43,7 @@ final class Bookings {
     this.update = update;
     now = gateway.clock().now();
     retained = new Retained(update.unguarded());
-    losses = new LossReports(update);
+    losses = new LossReports(update, caller);
     bases = Suppliers.memoize(() -> new KeptBases(update.unguarded()));
     freeLayers =
         Suppliers.memoize(
@@ -238,7 +238,11 @@ final class Bookings {
       }
     }
     for (long stop : run.getStopsList()) {
-      branch.addPublishedBuilder().setStamp(stop).setSettledAt(settledAt);
+      branch
+          .addPublishedBuilder()
+          .setStamp(stop)
+          .setSettledAt(settledAt)
+          .setPlannedAt(run.getPlannedAtOrDefault(stop, 0));
     }
     // A copy may be sent chunks of both formats.
     if (run.hasDescent() && !branch.hasDescent()) {

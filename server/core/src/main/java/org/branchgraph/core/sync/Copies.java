@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.Descent;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
@@ -73,7 +74,11 @@ final class Copies {
     boolean isAheadOf(Run run) {
       return isPast(run.getBranch(), run.getInheritedUntilMap())
           || (isFrom(run.getBranch().getCluster())
-              && LostCommits.isIn(run.getLostStampsMap(), last()));
+              && LostCommits.isIn(run.getLostStampsMap(), last()))
+          || run.getLossesList().stream()
+              .filter(losses -> run.containsInheritedUntil(losses.getCluster()))
+              .filter(losses -> isFrom(losses.getCluster()) && copy.getMirroredAt() == 0)
+              .anyMatch(losses -> LostCommits.isIn(losses.getPlansMap(), last()));
     }
 
     /**
@@ -92,14 +97,27 @@ final class Copies {
       return published(stamp) != null;
     }
 
+    /** As {@link #has}, but not from a history that the run's source has given up. */
+    boolean hasFor(Run run, long stamp) {
+      List<Descent.Segment> made = branch.getDescent().getOwnList();
+      boolean madeThere =
+          !made.isEmpty() && made.getLast().getCluster() == run.getBranch().getCluster();
+      return has(stamp)
+          && !(madeThere && SentStamp.in(branch, stamp).wasPlannedIn(run.getGivenUpMap()));
+    }
+
     @Nullable Published published(long stamp) {
-      List<Published> all = branch.getPublishedList();
-      int found = Collections.binarySearch(Lists.transform(all, Published::getStamp), stamp);
-      return found < 0 ? null : all.get(found);
+      return Copies.published(branch, stamp);
     }
   }
 
   private Copies() {}
+
+  static @Nullable Published published(Branch copy, long stamp) {
+    List<Published> all = copy.getPublishedList();
+    int found = Collections.binarySearch(Lists.transform(all, Published::getStamp), stamp);
+    return found < 0 ? null : all.get(found);
+  }
 
   /** Null unless the layer is a copy, and not deleted. */
   static @Nullable Held at(CatalogView catalog, int layer) {

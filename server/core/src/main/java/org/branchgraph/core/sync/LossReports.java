@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.branchgraph.api.Losses;
 import org.branchgraph.api.Run;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Snapshots;
@@ -16,7 +18,8 @@ final class LossReports {
   /** What one cluster may have sent above a stamp, up to another. */
   private record Gap(String origin, long cluster, long from, long to) {}
 
-  private final Catalog.Update update;
+  private final KnownLosses known;
+  private final boolean trusted;
   private final CatalogView catalog;
 
   /** The runs of a plan mostly name the same gaps. */
@@ -25,15 +28,16 @@ final class LossReports {
   private final Map<String, List<Copies.Held>> copies = new HashMap<>();
   private final Set<Gap> noted = new HashSet<>();
 
-  LossReports(Catalog.Update update) {
-    this.update = update;
+  LossReports(Catalog.Update update, Caller caller) {
+    known = new KnownLosses(update);
+    trusted = caller.role() == Caller.Role.ADMIN;
     catalog = update.unguarded();
   }
 
   void hear(String origin, Run run) {
     long cluster = run.getBranch().getCluster();
-    run.getGivenUpMap()
-        .forEach((from, to) -> note(new Gap(origin, cluster, from, to), any -> true));
+    hear(origin, Losses.newBuilder().setCluster(cluster).putAllPlans(run.getGivenUpMap()).build());
+    run.getLossesList().forEach(losses -> hear(origin, losses));
     // Any other mirror may be of a branch that was deleted since, and whose pins went with it.
     run.getUnrecordedMap()
         .forEach(
@@ -41,12 +45,23 @@ final class LossReports {
                 note(new Gap(origin, cluster, from, to), each -> showsBranch(each, run, from)));
   }
 
+  /** A partner's word counts only for its own copies. */
+  private void hear(String origin, Losses losses) {
+    known.add(trusted ? KnownLosses.ANY_ORIGIN : origin, losses);
+    losses
+        .getPlansMap()
+        .forEach((from, to) -> note(new Gap(origin, losses.getCluster(), from, to), any -> true));
+  }
+
+  /** For the copies whose plans are not known. */
   private void note(Gap gap, Predicate<Copies.Held> provesLoss) {
     List<Copies.Held> within = mirrors.computeIfAbsent(gap, this::mirrorsIn);
     if (!noted.contains(gap) && within.stream().anyMatch(provesLoss)) {
       long last = within.stream().mapToLong(Copies.Held::last).max().orElseThrow();
       noted.add(gap);
-      LostCopies.add(update, gap.origin(), gap.cluster(), gap.from(), last);
+      known.add(
+          gap.origin(),
+          Losses.newBuilder().setCluster(gap.cluster()).putStamps(gap.from(), last).build());
     }
   }
 

@@ -1,16 +1,19 @@
 package org.branchgraph.core.sync;
 
-import com.google.protobuf.Int64Value;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.Map;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.Losses;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,22 +22,7 @@ import org.jspecify.annotations.Nullable;
  * copy. The source's branch goes on under the same name, and is another graph at those stamps.
  */
 public final class LostCopies {
-  /**
-   * Keyed by {@code origin/cluster/stamp}: the source has lost what it sent above that stamp, up to
-   * this one.
-   */
-  private static final Table<Int64Value> TABLE = new Table<>("given-up", Int64Value.parser());
-
   private LostCopies() {}
-
-  /** Remembers that the cluster has lost what it sent above one stamp, up to another. */
-  static void add(Catalog.Update update, String origin, long cluster, long from, long to) {
-    String key = prefix(origin, cluster) + HexFormat.of().toHexDigits(from);
-    Int64Value known = update.get(TABLE, key);
-    if (known == null || known.getValue() < to) {
-      update.put(TABLE, key, Int64Value.of(to));
-    }
-  }
 
   /**
    * The name under which merges know what was lost of the branch, as if that were a fork of it. The
@@ -51,7 +39,7 @@ public final class LostCopies {
   /** The lost snapshots of which this cluster has a copy. */
   public static Set<GlobalSnapshot> all(CatalogView catalog) {
     Descents descents = new Descents(catalog);
-    Set<GlobalSnapshot> lost = new HashSet<>();
+    Set<GlobalSnapshot> lost = new LinkedHashSet<>();
     for (Branch copy : catalog.branches().filter(Branch::getMirror).toList()) {
       for (Published each : copy.getPublishedList()) {
         if (historyOf(catalog, copy.getId(), each.getStamp()) != null) {
@@ -60,6 +48,26 @@ public final class LostCopies {
       }
     }
     return lost;
+  }
+
+  /**
+   * This cluster's own snapshots with those of the names that it may have lost. They show what the
+   * two histories share, so a rescue is merged from them.
+   */
+  static List<Snapshot> survivors(
+      CatalogView catalog, Retained retained, Pauses pauses, Collection<GlobalSnapshot> names) {
+    Descents descents = new Descents(catalog);
+    return names.stream()
+        .filter(name -> LostCommits.isIn(pauses.givenUp(), name.getStamp()))
+        .filter(
+            name ->
+                catalog.branch(descents.localId(name)) instanceof Branch own
+                    && own.getDeletedAt() == 0
+                    && name.getStamp() > own.getForkedAt()
+                    && descents.name(own.getId(), name.getStamp()).equals(name)
+                    && retained.holds(own, name.getStamp()))
+        .map(name -> Snapshots.of(name.getBranch(), name.getStamp()))
+        .toList();
   }
 
   public static boolean include(CatalogView catalog, Layer layer) {
@@ -76,23 +84,21 @@ public final class LostCopies {
       return null;
     }
     Descents descents = new Descents(catalog);
-    int own = descents.localId(descents.name(layer, stamp));
+    GlobalSnapshot name = descents.name(layer, stamp);
+    SentStamp sent = SentStamp.in(Snapshots.branch(catalog, layer), stamp);
+    Losses told = KnownLosses.of(catalog, copy.getOrigin(), name.getCluster());
+    Optional<Long> range = sent.rangeIn(told.getStampsMap());
+    int own = descents.localId(name);
     if (own != 0) {
-      boolean lost = new SentLog(catalog).disowns(catalog.branch(own), stamp, new Pauses(catalog));
+      boolean lost =
+          (sent.plannedAt() == 0 && range.isPresent())
+              || new SentLog(catalog).disowns(catalog.branch(own), sent, new Pauses(catalog));
       return lost ? copy.getSource() : null;
     }
-    String prefix = prefix(copy.getOrigin(), copy.getSource().getCluster());
-    return catalog.rows(TABLE, prefix).entrySet().stream()
-        .filter(
-            row ->
-                HexFormat.fromHexDigitsToLong(row.getKey().substring(prefix.length())) < stamp
-                    && stamp <= row.getValue().getValue())
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static String prefix(String origin, long cluster) {
-    return origin + "/" + Long.toHexString(cluster) + "/";
+    if (range.isEmpty() && sent.plannedAt() != 0) {
+      range = sent.rangeIn(told.getPlansMap());
+    }
+    boolean inherited = Predecessors.of(catalog).contains(name.getCluster());
+    return range.<Object>map(from -> inherited ? copy.getSource() : from).orElse(null);
   }
 }

@@ -96,14 +96,26 @@ final class ManifestWriter {
         .forEach(
             (key, pin) -> {
               if (wanted.test(key, pin)) {
-                entry(branch)
-                    .addPinsBuilder()
-                    .setKey(key.substring(key.indexOf('/') + 1))
-                    .setStamp(pin.getStamp())
-                    .setTagger(pin.getTagger())
-                    .setHolder(keep(branch, pin.getStamp()));
+                addPin(key, pin);
               }
             });
+  }
+
+  private void addPin(String key, Pin pin) {
+    entry(pin.getBranch())
+        .addPinsBuilder()
+        .setKey(key.substring(key.indexOf('/') + 1))
+        .setStamp(pin.getStamp())
+        .setTagger(pin.getTagger())
+        .setHolder(keep(pin.getBranch(), pin.getStamp()));
+  }
+
+  /** Here only retention may keep it, which a restored cluster does not inherit. */
+  void addRescueBase(Snapshot base) {
+    int branch = base.getBranch();
+    if (entries.containsKey(branch) && base.getStamp() <= entry(branch).getStamp()) {
+      addPin(SyncPins.restoredKey(branch, base.getStamp()), Pins.of(branch, base.getStamp()));
+    }
   }
 
   /** Whether this is the key of a pin that a manifest may list. */

@@ -2,12 +2,15 @@ package org.branchgraph.core.sync;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Int64Value;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.branchgraph.api.Losses;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
@@ -29,6 +32,7 @@ final class Pauses {
 
   private final CatalogView catalog;
   private final NavigableMap<Long, Long> pauses = new TreeMap<>();
+  private final Supplier<NavigableMap<Long, Long>> givenUp = Suppliers.memoize(this::findGivenUp);
 
   Pauses(CatalogView catalog) {
     this.catalog = catalog;
@@ -77,13 +81,25 @@ final class Pauses {
     return later;
   }
 
-  /** The newest of {@link #givenUp}, for a run. */
-  Map<Long, Long> lastGivenUp() {
-    return newest(givenUp(), TOLD_IN_RUNS);
+  /** The newest of the ranges. */
+  static Map<Long, Long> forRun(NavigableMap<Long, Long> ranges) {
+    return newest(ranges, TOLD_IN_RUNS);
+  }
+
+  /** For a cluster that is restored from this one, and has no record of plans to judge by. */
+  Losses forBackup() {
+    return Losses.newBuilder()
+        .setCluster(Runs.cluster(catalog))
+        .putAllPlans(withRevivals(new TreeMap<>(pauses)))
+        .build();
   }
 
   /** The stamps at which a sync, export or backup can only be of a lost history. */
   NavigableMap<Long, Long> givenUp() {
+    return givenUp.get();
+  }
+
+  private NavigableMap<Long, Long> findGivenUp() {
     // Earlier releases kept no record, so the first pause may have their plans in it.
     long recordedAfter = Figure.REMAINS_SINCE.in(catalog);
     NavigableMap<Long, Long> certain = new TreeMap<>();

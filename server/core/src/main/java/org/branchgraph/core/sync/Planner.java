@@ -82,6 +82,7 @@ final class Planner {
   private final Pauses pauses;
   private final boolean takeOver;
   private final long cluster;
+  private final long plannedAt;
   private final List<Snapshot> goals;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
@@ -91,7 +92,9 @@ final class Planner {
       Retained retained,
       Pauses pauses,
       List<NamedSnapshot> goals,
+      long plannedAt,
       boolean takeOver) {
+    this.plannedAt = plannedAt;
     this.pauses = pauses;
     this.catalog = catalog;
     this.retained = retained;
@@ -145,7 +148,7 @@ final class Planner {
     }
     addBases(mirrored(holdings));
     for (HeldBranch held : holdings.getBranchesList()) {
-      note(held.getBranch(), held.getName(), held.getPublishedList());
+      note(held.getBranch(), held.getName(), sent(held));
     }
     Set<SourceBranch> resumed = new HashSet<>();
     for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
@@ -153,7 +156,7 @@ final class Planner {
       Subject subject = find(run.getBranch());
       if (subject != null && isWorthFinishing(subject, run) && resumed.add(run.getBranch())) {
         add(2 * depths.of(subject.branch), unfinished);
-        note(run.getBranch(), run.getName(), run.getStopsList());
+        note(run.getBranch(), run.getName(), sent(run));
       }
     }
     for (Subject subject : subjects.values()) {
@@ -189,11 +192,25 @@ final class Planner {
    * history, however old it is. A deleted branch's pins go with it, so there the time decides.
    */
   private boolean mayBeAhead(HeldBranch held) {
-    long last = held.getPublishedList().getLast();
+    SentStamp last = sent(held).getLast();
     Subject subject = find(held.getBranch());
     return subject == null
-        ? log.denies(last) || pauses.mayHaveLost(last)
-        : !log.vouchesFor(subject.branch, last);
+        ? log.denies(last, pauses) || pauses.mayHaveLost(last.stamp())
+        : !log.vouchesFor(subject.branch, last, pauses);
+  }
+
+  /** A partner of an earlier release names no plans, but its mirrors end at the stamps of plans. */
+  private static List<SentStamp> sent(HeldBranch held) {
+    return Lists.transform(
+        held.getPublishedList(),
+        stamp ->
+            !held.getName().isEmpty() && stamp.equals(held.getPublishedList().getLast())
+                ? SentStamp.ofPlan(stamp)
+                : SentStamp.of(stamp, held.getPlannedAtMap()));
+  }
+
+  private static List<SentStamp> sent(Run run) {
+    return Lists.transform(run.getStopsList(), stop -> SentStamp.of(stop, run.getPlannedAtMap()));
   }
 
   /** Takes the partner to have what the export with that stamp is known to have sent. */
@@ -211,19 +228,22 @@ final class Planner {
         throw EXPIRED.because(
             "stamp %s of '%s' is no longer kept; export without --since"
                 .formatted(since, branch.getName()));
-      } else if (!branch.getMirror() && log.denies(since)) {
+      } else if (!branch.getMirror() && log.denies(SentStamp.ofPlan(since), pauses)) {
         throw INVALID_ARGUMENT.because(
             "stamp %s is of no export of this cluster's present history; export without --since"
                 .formatted(since));
       } else if (log.sent(branch, since)) {
-        note(Runs.identity(cluster, branch), branch.getName(), List.of(since));
+        note(Runs.identity(cluster, branch), branch.getName(), List.of(SentStamp.ofPlan(since)));
       }
     }
     for (Sending.Base base : log.basesOf(since)) {
       Subject goal = subjects.get(base.getGoal());
       Subject source = subjects.get(base.getBranch());
       if (goal != null && source != null && goal.held.contains(since)) {
-        note(Runs.identity(cluster, source.branch), "", List.of(base.getStamp()));
+        note(
+            Runs.identity(cluster, source.branch),
+            "",
+            List.of(new SentStamp(base.getStamp(), since)));
       }
     }
     return plan(false);
@@ -239,7 +259,6 @@ final class Planner {
   private List<SyncPlan.Wave> plan(boolean direct) {
     List<Subject> forksFirst = new ArrayList<>(subjects.values());
     forksFirst.sort(Comparator.comparingInt(subject -> -depths.of(subject.branch)));
-    Map<Long, Long> givenUp = pauses.lastGivenUp();
     for (Subject subject : forksFirst) {
       long start = start(subject);
       if (subject.goal > subject.mirrored) {
@@ -259,9 +278,6 @@ final class Planner {
       if (!subject.stops.isEmpty()) {
         Run.Builder run = named(subject, run(subject, start, subject.stops)).setDirect(direct);
         boolean ownGoal = subject.goal != 0 && !subject.branch.getMirror();
-        if (ownGoal) {
-          run.putAllGivenUp(givenUp);
-        }
         if (ownGoal && !takeOver && !direct) {
           // Files tell the source nothing of the mirror, so the partner has to judge.
           run.putAllLostStamps(pauses.doubtedAfter(start(subject)));
@@ -318,7 +334,9 @@ final class Planner {
   }
 
   private Run.Builder run(Subject subject, long start, NavigableSet<Long> stops) {
-    Run.Builder run = Runs.describe(catalog, subject.branch).addAllStops(stops);
+    Run.Builder run =
+        Runs.stopAt(catalog, Runs.describe(catalog, subject.branch), stops, plannedAt);
+    tellOfLosses(subject.branch, run);
     if (takeOver) {
       run.clearInheritedUntil();
     }
@@ -338,6 +356,18 @@ final class Planner {
       run.setDescent(new Descents(catalog).withAncestors(subject.branch));
     }
     return base == 0 ? run : run.setBase(Runs.identity(cluster, parent.branch)).setBaseStamp(base);
+  }
+
+  private void tellOfLosses(Branch branch, Run.Builder run) {
+    Set<Long> others = new TreeSet<>(run.getPredecessorsList());
+    run.getDescent().getOwnList().forEach(segment -> others.add(segment.getCluster()));
+    Copy copy = catalog.get(Copies.TABLE, Integer.toString(branch.getId()));
+    if (copy == null) {
+      others.remove(cluster);
+      run.putAllGivenUp(Pauses.forRun(pauses.givenUp()));
+    }
+    String origin = copy == null ? KnownLosses.ANY_ORIGIN : copy.getOrigin();
+    run.addAllLosses(KnownLosses.forRun(catalog, origin, others));
   }
 
   /**
@@ -370,24 +400,29 @@ final class Planner {
   private boolean isWorthFinishing(Subject subject, Run run) {
     Runs.check(run);
     Subject base = find(run.getBase());
+    SentStamp start = new SentStamp(run.getBaseStamp(), sent(run).getLast().plannedAt());
     return (!Runs.isNamed(run) || (subject.goal != 0 && Runs.stamp(run) > subject.mirrored))
-        && (!run.hasBase() || (base != null && canSend(base, run.getBaseStamp())))
-        && run.getStopsList().stream().allMatch(stop -> canSend(subject, stop));
+        && (!run.hasBase() || (base != null && canSend(base, start)))
+        && sent(run).stream().allMatch(stop -> canSend(subject, stop));
   }
 
-  private boolean canSend(Subject subject, long stamp) {
-    return retained.holds(subject.branch, stamp) && log.vouchesFor(subject.branch, stamp);
+  private boolean canSend(Subject subject, SentStamp sent) {
+    return retained.holds(subject.branch, sent.stamp())
+        && log.vouchesFor(subject.branch, sent, pauses);
   }
 
-  private void note(SourceBranch branch, String name, List<Long> published) {
+  private void note(SourceBranch branch, String name, List<SentStamp> published) {
     Subject subject = find(branch);
     if (subject != null && !published.isEmpty()) {
-      for (long stamp : published) {
-        (log.vouchesFor(subject.branch, stamp) ? subject.held : subject.doubtful).add(stamp);
+      for (SentStamp sent : published) {
+        (log.vouchesFor(subject.branch, sent, pauses) ? subject.held : subject.doubtful)
+            .add(sent.stamp());
       }
-      subject.furthest = Math.max(subject.furthest, published.getLast());
+      // The partner may have a stamp from both histories, and build on either.
+      subject.doubtful.forEach(subject.held::remove);
+      subject.furthest = Math.max(subject.furthest, published.getLast().stamp());
       if (!name.isEmpty()) {
-        subject.mirrored = Math.max(subject.mirrored, published.getLast());
+        subject.mirrored = Math.max(subject.mirrored, published.getLast().stamp());
       }
     }
   }

@@ -32,6 +32,7 @@ final class Reports {
         Holdings.newBuilder().setCluster(Runs.cluster(catalog)).setOrigin(origin);
     for (Copies.Held held :
         Iterables.filter(Copies.under(catalog, origin), each -> !each.branch().getIncomplete())) {
+      List<Long> stamps = Lists.transform(held.branch().getPublishedList(), Published::getStamp);
       holdings
           .addBranchesBuilder()
           .setBranch(held.copy().getSource())
@@ -39,7 +40,8 @@ final class Reports {
               held.isHidden() || held.copy().getReplaced()
                   ? ""
                   : held.branch().getName().substring(origin.length() + 1))
-          .addAllPublished(Lists.transform(held.branch().getPublishedList(), Published::getStamp));
+          .addAllPublished(stamps)
+          .putAllPlannedAt(SentStamp.plansIn(held.branch(), stamps));
     }
     for (Arrival arrival : Arrival.under(catalog, origin + "/")) {
       if (arrival.isPlaced()

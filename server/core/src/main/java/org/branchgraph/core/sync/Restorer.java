@@ -151,6 +151,8 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
       }
     }
     Predecessors.succeed(update, copies, manifests);
+    KnownLosses losses = new KnownLosses(update);
+    manifests.forEach(each -> each.getLossesList().forEach(l -> losses.add(l.getOrigin(), l)));
     backup.pinBases(update);
     discardOtherAttempts(update, now);
     if (!manifests.stream().anyMatch(Manifest::getComplete)) {

@@ -9,6 +9,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -85,6 +86,20 @@ final class Runs {
         .addAllPredecessors(Predecessors.of(catalog))
         .putAllInheritedUntil(Predecessors.inheritedUntil(catalog, branch))
         .setImportsKeptFrom(OldImports.keptFrom(catalog, branch));
+  }
+
+  /** Gives the run its stops, and says for each which plan sent it: this one, or an earlier one. */
+  static Run.Builder stopAt(
+      CatalogView catalog, Run.Builder run, Collection<Long> stops, long plannedAt) {
+    Branch branch = Snapshots.branch(catalog, run.getBranch().getId());
+    if (branch.getMirror()) {
+      run.putAllPlannedAt(SentStamp.plansIn(branch, stops));
+    } else if (plannedAt != 0) {
+      stops.stream()
+          .filter(stop -> stop > branch.getRestoredAt())
+          .forEach(stop -> run.putPlannedAt(stop, plannedAt));
+    }
+    return run.addAllStops(stops);
   }
 
   /** The run with all its chunks yet to come. */

@@ -20,6 +20,7 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.log.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +60,18 @@ final class SentLog {
             plans.size() < PLANS_KEPT ? 0 : HexFormat.fromHexDigitsToLong(plans.firstKey()));
   }
 
-  static void add(Catalog.Update update, long stamp, long era, SyncPlan plan) {
+  static void add(Catalog.Update update, long stamp, long era, SyncPlan plan, Pauses pauses) {
     Sending same = update.get(TABLE, key(stamp));
     Sending.Builder sending = same == null ? Sending.newBuilder() : same.toBuilder();
     Set<Long> stops = new TreeSet<>(Set.of(stamp));
     for (SyncPlan.Wave wave : plan.getWavesList()) {
       for (Run run : Lists.transform(wave.getRunsList(), UnfinishedRun::getRun)) {
-        stops.addAll(run.getStopsList());
+        // Copies have another history's stamps, and so may a backup's tags.
+        if (!Snapshots.branch(update.unguarded(), run.getBranch().getId()).getMirror()) {
+          run.getStopsList().stream()
+              .filter(stop -> !run.getOfBackup() || !pauses.includes(stop))
+              .forEach(stops::add);
+        }
         for (Manifest.Base base : run.getDirect() ? List.<Manifest.Base>of() : run.getBasesList()) {
           sending
               .addBasesBuilder()
@@ -102,9 +108,11 @@ final class SentLog {
   }
 
   /** Whether a partner's copy of the branch at this stamp is known to be what this cluster has. */
-  boolean vouchesFor(Branch branch, long stamp) {
+  boolean vouchesFor(Branch branch, SentStamp sent, Pauses pauses) {
+    long stamp = sent.stamp();
     return branch.getMirror()
-        || (!denies(stamp) && (stops.get().contains(stamp) || retained.isPinned(branch, stamp)));
+        || (!denies(sent, pauses)
+            && (stops.get().contains(stamp) || retained.isPinned(branch, stamp)));
   }
 
   /** Whether the plan with this stamp is known to have sent the branch. */
@@ -123,21 +131,33 @@ final class SentLog {
   }
 
   /** Whether what was sent at this stamp is of a history that has been given up. */
-  boolean denies(long stamp) {
-    return (stamp > completeAfter && !stops.get().contains(stamp))
-        || LostCommits.mayBeIn(catalog, stamp);
+  boolean denies(SentStamp sent, Pauses pauses) {
+    long stamp = sent.stamp();
+    return LostCommits.mayBeIn(catalog, stamp)
+        || (stamp > completeAfter && !stops.get().contains(stamp))
+        || isOfUnknownPlan(sent)
+        || (sent.rangeIn(pauses.givenUp()).isPresent()
+            && (sent.plannedAt() != 0 || !stops.get().contains(stamp)));
+  }
+
+  /** Up to the last plan before that one, the two histories are the same. */
+  private boolean isOfUnknownPlan(SentStamp sent) {
+    String plan = key(sent.plannedAt());
+    return sent.plannedAt() > Math.max(completeAfter, sent.stamp() - 1)
+        && !plans.containsKey(plan)
+        && plans.subMap(key(sent.stamp()), plan).isEmpty();
   }
 
   /**
-   * As {@link #denies}, also for a stamp that has left the record. Folders from before there was a
-   * record may have been put back too, and then only the branch's pins vouch for a stamp.
+   * As {@link #denies}. Folders from before there was a record may have been put back too, and then
+   * only the branch's pins vouch for a stamp.
    */
-  boolean disowns(@Nullable Branch branch, long stamp, Pauses pauses) {
-    return denies(stamp)
-        || (!stops.get().contains(stamp) && LostCommits.isIn(pauses.givenUp(), stamp))
+  boolean disowns(@Nullable Branch branch, SentStamp sent, Pauses pauses) {
+    long stamp = sent.stamp();
+    return denies(sent, pauses)
         || (branch != null
             && (pauses.includes(stamp) || stamp > lastStamp())
-            && !vouchesFor(branch, stamp));
+            && !vouchesFor(branch, sent, pauses));
   }
 
   private static String key(long stamp) {

@@ -223,6 +223,7 @@ final class Settler {
             .setDirect(true)
             .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
             .addAllBases(owing.copy().getBasesList())
+            .putAllPlannedAt(SentStamp.plansIn(owing.branch(), List.of(owing.last())))
             .addStops(owing.last());
     if (owing.branch().hasDescent()) {
       run.setDescent(owing.branch().getDescent());

@@ -129,10 +129,13 @@ final class Source {
     long era = gateway.clock().era();
     Pauses pauses = Pauses.endedBy(update, stamp, era);
     if (request.getBackup()) {
-      planBackup(update, retained, request, mirrored, plan);
-      plan.getManifestBuilder().putAllLostStamps(pauses.givenUp());
+      planBackup(update, retained, pauses, request, mirrored, plan);
+      plan.getManifestBuilder()
+          .putAllLostStamps(pauses.givenUp())
+          .addLosses(pauses.forBackup())
+          .addAllLosses(KnownLosses.forBackup(catalog));
     } else {
-      Planner planner = new Planner(catalog, retained, pauses, goals, request.getTakeOver());
+      Planner planner = new Planner(catalog, retained, pauses, goals, stamp, request.getTakeOver());
       plan.addAllWaves(
           request.hasHoldings()
               ? planner.forPartner(request.getHoldings())
@@ -140,8 +143,10 @@ final class Source {
     }
     SyncPins pins = new SyncPins(update, caller, request.getHoldings());
     plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
+    LostCopies.survivors(catalog, retained, pauses, request.getHoldings().getBasesList())
+        .forEach(pins::pinBase);
     if (stamp != 0) {
-      SentLog.add(update, stamp, era, plan.build());
+      SentLog.add(update, stamp, era, plan.build(), pauses);
     }
     return plan.build();
   }
@@ -149,6 +154,7 @@ final class Source {
   private void planBackup(
       Catalog.Update update,
       Retained retained,
+      Pauses pauses,
       PlanRequest request,
       MirroredMerges mirrored,
       SyncPlan.Builder plan) {
@@ -157,8 +163,12 @@ final class Source {
     ManifestWriter listed =
         new ManifestWriter(
             catalog, goals, mirrored.bases(catalog, retained), gateway.clock().now());
+    LostCopies.survivors(catalog, retained, pauses, LostCopies.all(catalog))
+        .forEach(listed::addRescueBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
-    BackupPlanner planner = new BackupPlanner(catalog, retained, earlier, goals, listed.kept());
+    BackupPlanner planner =
+        new BackupPlanner(
+            catalog, retained, earlier, goals, ownStamp(catalog, goals), listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
     Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
     BackupLog.add(update, manifest.getStamp(), since, planner.contents());

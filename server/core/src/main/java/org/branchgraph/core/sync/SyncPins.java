@@ -116,8 +116,11 @@ final class SyncPins {
 
   /** The original may have gone on, and then its partners' forks last agree with it here. */
   static void pinRestored(Catalog.Update update, int branch, long stamp) {
-    String key = branch + OWNER + RESTORED + BASE + HexFormat.of().toHexDigits(stamp);
-    update.put(Table.PINS, key, Pins.of(branch, stamp));
+    update.put(Table.PINS, restoredKey(branch, stamp), Pins.of(branch, stamp));
+  }
+
+  static String restoredKey(int branch, long stamp) {
+    return branch + OWNER + RESTORED + BASE + HexFormat.of().toHexDigits(stamp);
   }
 
   /** The pins of each partner, by its id and then by their keys; if it has none, those abroad. */
@@ -165,6 +168,11 @@ final class SyncPins {
     } else if (run.hasBase()) {
       put(branch, end, run.getBaseStamp());
     }
+  }
+
+  /** It stays for as long as the partner names it as a base. */
+  void pinBase(Snapshot base) {
+    put(base.getBranch(), BASE, base.getStamp());
   }
 
   /** Release 0.2.0 did not record who synced, so that is taken to be whoever does it next. */

@@ -99,11 +99,12 @@ sealed interface Verdict {
     return !run.getDirect()
         && mirror != null
         && Runs.stamp(run) > mirror.copy().getDroppedUntil()
-        && !haveAll(copies, run.getStopsList());
+        && !haveAll(copies, run, run.getStopsList());
   }
 
-  private static boolean haveAll(List<Copies.Held> copies, List<Long> stamps) {
-    return stamps.stream().allMatch(stop -> copies.stream().anyMatch(each -> each.has(stop)));
+  private static boolean haveAll(List<Copies.Held> copies, Run run, List<Long> stamps) {
+    return stamps.stream()
+        .allMatch(stop -> copies.stream().anyMatch(each -> each.hasFor(run, stop)));
   }
 
   private static Verdict onBase(
@@ -112,7 +113,7 @@ sealed interface Verdict {
         Copies.bases(
                 catalog, Runs.continues(run) ? origin : Origins.ofParents(origin), run.getBase())
             .stream()
-            .filter(each -> each.has(run.getBaseStamp()))
+            .filter(each -> each.hasFor(run, run.getBaseStamp()))
             .sorted(Comparator.comparing(Copies.Held::isHidden))
             .toList();
     for (Copies.Held base : bases) {
@@ -132,7 +133,7 @@ sealed interface Verdict {
   private static boolean isSpare(Run run, List<Copies.Held> copies) {
     List<Long> forkPoints =
         run.getStopsList().subList(0, run.getStopsCount() - (Runs.isNamed(run) ? 1 : 0));
-    return (Runs.isNamed(run) && Runs.continues(run)) || haveAll(copies, forkPoints);
+    return (Runs.isNamed(run) && Runs.continues(run)) || haveAll(copies, run, forkPoints);
   }
 
   private static boolean owes(Copies.Held copy, Run run) {

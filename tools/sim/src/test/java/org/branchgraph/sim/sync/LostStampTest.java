@@ -1,33 +1,88 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stamp of a lost history stays lost, whatever this history sends later. */
 class LostStampTest {
-  @Test
-  @ExpectedToFail("a backup's stop on the copy of a lost history counts as sent by this one")
-  void rescueRestoresLostCommitsAfterABackup() {
-    rescue(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rescueRestoresLostCommitsAfterItWasForked(boolean backsUp) {
+    afterALoss(
+        (pair, lost) -> {
+          bringRescueHome(pair);
+          pair.source.branch("origin/rescue").fork("review");
+          if (backsUp) {
+            backUp(pair);
+          }
+          assertRescued(pair);
+          assertTakenOverOnlyWhenTold(pair);
+        });
   }
 
   @Test
-  void rescueRestoresLostCommitsAfterItWasForked() {
-    rescue(false);
+  void mirrorIsTakenOverAfterTheMergedRescueWasBackedUp() {
+    afterALoss(
+        (pair, lost) -> {
+          bringRescueHome(pair);
+          assertRescued(pair);
+          backUp(pair);
+          assertTakenOverOnlyWhenTold(pair);
+        });
   }
 
-  private static void rescue(boolean backsUp) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130})
+  void tagAtTheLostStampVouchesForNothing(int otherPlans) {
+    afterALoss(
+        (pair, lost) -> {
+          pair.source.tag("main", "last-sync", lost);
+          backUp(pair);
+          for (int i = 0; i < otherPlans; i++) {
+            pair.export(0, 0, "main");
+          }
+          assertThatThrownBy(() -> pair.export(lost, 0, "main"))
+              .hasMessageContaining("without --since");
+          assertTakenOverOnlyWhenTold(pair);
+          bringRescueHome(pair);
+          assertRescued(pair);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkAtTheLostStampIsSentAsThisHistoryHasIt(boolean byFiles) {
+    afterALoss(
+        (pair, lost) -> {
+          pair.source.branch("main").forkAt("wet", lost);
+          Pair.Export files = pair.export(0, 0, "wet");
+          if (byFiles) {
+            assertThat(pair.apply(files.chunks())).isEmpty();
+          } else {
+            pair.sync(0, "wet");
+          }
+          pair.assertMirrored("wet");
+          assertTakenOverOnlyWhenTold(pair);
+          bringRescueHome(pair);
+          assertRescued(pair);
+        });
+  }
+
+  /** The script is given the stamp of the mirror, which the partner has forked. */
+  private static void afterALoss(BiConsumer<Pair, Long> script) {
     Pair.play(
         1,
         SimSpec.of(1),
         pair -> {
           Site home = pair.source;
-          Site lab = pair.target;
           home.populate("main", "r", 1);
           pair.sync(0, "main");
           Runnable putBack = TwoHistoriesTest.coldCopy(home);
@@ -35,18 +90,30 @@ class LostStampTest {
           pair.sync(0, "main");
           putBack.run();
           home.populate("main", "kept", 1);
-          lab.branch("origin/main").fork("rescue");
-          new Pump(lab.client.remote(), lab.workers)
-              .sync(home.client.remote(), "", List.of("rescue"), 0, moved -> {});
-          home.branch("origin/rescue").fork("review");
-          if (backsUp) {
-            new Pump(home.client.remote(), home.workers)
-                .backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> {});
-          }
-
-          new Merges(home).merge("origin/rescue", "main");
-          assertThat(home.graph("main").entities())
-              .containsOnlyKeys("root", "r0", "lost0", "kept0");
+          pair.target.branch("origin/main").fork("rescue");
+          script.accept(pair, pair.target.branch("rescue").info().getForkedAt());
         });
+  }
+
+  private static void backUp(Pair pair) {
+    pair.pump.backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> {});
+  }
+
+  private static void bringRescueHome(Pair pair) {
+    new Pump(pair.target.client.remote(), pair.target.workers)
+        .sync(pair.source.client.remote(), "", List.of("rescue"), 0, moved -> {});
+  }
+
+  private static void assertRescued(Pair pair) {
+    new Merges(pair.source).merge("origin/rescue", "main");
+    assertThat(pair.source.graph("main").entities())
+        .containsOnlyKeys("root", "r0", "lost0", "kept0");
+  }
+
+  private static void assertTakenOverOnlyWhenTold(Pair pair) {
+    assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+    new Pump(pair.source.client.remote(), pair.source.workers, true)
+        .sync(pair.target.client.remote(), "", List.of("main"), 0, moved -> {});
+    pair.assertMirrored("main");
   }
 }

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
@@ -8,7 +9,8 @@ import java.util.function.UnaryOperator;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fork holds commits that its source lost, and one cluster is restored before it is merged. */
 class RestoredRescueTest {
@@ -18,7 +20,6 @@ class RestoredRescueTest {
   }
 
   @Test
-  @ExpectedToFail("a backup does not say which copies hold a history that their source gave up")
   void restoredPartnerDoesNotMergeTheLostCommitsAway() {
     mergeOnThePartner(lab -> lab.restoredAs("heir"));
   }
@@ -29,9 +30,72 @@ class RestoredRescueTest {
   }
 
   @Test
-  @ExpectedToFail("a backup does not say which stamps its cluster lost")
   void restoredSourceGetsTheLostCommitsBack() {
     mergeAtTheSource(home -> home.restoredAs("heir"));
+  }
+
+  @Test
+  void sourceThatWasRestoredTwiceGetsTheLostCommitsBack() {
+    mergeAtTheSource(home -> home.restoredAs("heir").restoredAs("second"));
+  }
+
+  @Test
+  void rescueThatCameHomeBeforeTheBackupIsMergedAfterTheRestore() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          loseACommitThatAForkRescues(pair);
+          sync(pair.target, pair.source, "rescue", false);
+          pair.source.branch("origin/rescue").fork("review");
+          Site heir = pair.source.restoredAs("heir");
+          new Merges(heir).merge("review", "main");
+          assertThat(heir.graph("main").entities()).containsKeys("lost0", "new0", "own0");
+        });
+  }
+
+  @Test
+  void restoredSourceKnowsThatTheMirrorIsAheadAndSaysSo() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          loseACommitThatAForkRescues(pair);
+          Site heir = pair.source.restoredAs("heir");
+          assertThatThrownBy(() -> sync(heir, pair.target, "main", false))
+              .hasMessageContaining("--take-over");
+          sync(heir, pair.target, "main", true);
+          assertThat(pair.target.graph("origin/main")).isEqualTo(heir.graph("main"));
+          assertNotMergedAway(pair.target, "origin/main");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thirdClusterDoesNotMergeTheLostCommitsAway(boolean relayed) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          loseACommitThatAForkRescues(pair);
+          Site third = new Site(pair.world, SimSpec.of(1).named("third"));
+          new Pump(pair.target.client.remote(), pair.target.workers)
+              .sync(third.client.remote(), "lab", List.of("rescue"), 0, moved -> {});
+          third.branch("lab/rescue").fork("rescue");
+          if (relayed) {
+            sync(pair.source, pair.target, "main", true);
+            sync(pair.target, third, "origin/main", false);
+          } else {
+            sync(pair.source, third, "main", false);
+          }
+          assertNotMergedAway(third, relayed ? "origin/origin/main" : "origin/main");
+        });
+  }
+
+  private static void assertNotMergedAway(Site site, String mirror) {
+    var refusal = catchThrowable(() -> new Merges(site).merge(mirror, "rescue"));
+    assertThat(site.graph("rescue").entities()).containsKey("lost0");
+    assertThat(refusal).hasMessageContaining("own cluster first");
   }
 
   private static void mergeOnThePartner(UnaryOperator<Site> successor) {
@@ -40,13 +104,11 @@ class RestoredRescueTest {
         SimSpec.of(1),
         pair -> {
           loseACommitThatAForkRescues(pair);
+          sync(pair.source, pair.target, "main", true);
           Site lab = successor.apply(pair.target);
           sync(pair.source, lab, "main", false);
 
-          var refusal = catchThrowable(() -> new Merges(lab).merge("origin/main", "rescue"));
-
-          assertThat(lab.graph("rescue").entities()).containsKey("lost0");
-          assertThat(refusal).hasMessageContaining("own cluster first");
+          assertNotMergedAway(lab, "origin/main");
         });
   }
 
@@ -56,6 +118,7 @@ class RestoredRescueTest {
         SimSpec.of(1),
         pair -> {
           loseACommitThatAForkRescues(pair);
+          sync(pair.source, pair.target, "main", true);
           Site home = successor.apply(pair.source);
           sync(pair.target, home, "rescue", false);
 
@@ -75,7 +138,6 @@ class RestoredRescueTest {
     home.populate("main", "new", 1);
     pair.target.branch("origin/main").fork("rescue");
     pair.target.populate("rescue", "own", 1);
-    sync(home, pair.target, "main", true);
   }
 
   private static void sync(Site from, Site to, String branch, boolean takeOver) {
