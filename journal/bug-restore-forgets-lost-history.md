@@ -1,13 +1,20 @@
-# A restore forgets which copies hold a lost history
+# A restore forgot which copies hold a lost history
 
-**Still open. No fix has been tried, for lack of time. Found by** a model, testing independently on real processes.
+**Found by** a model, testing independently on real processes. The restored source's sync and the third cluster were found by the model that fixed it, by reading.
 
 **How it showed.** A restored partner merged the mirror into a rescue fork, which lost the rescued commits; the original refused that merge. A restored home merged the rescue without those commits.
+It also replaced the mirror that was ahead without `--take-over`, and a third cluster that was sent the rescue merged them away.
 
-**Cause, by reading.** A backup has neither the rows of `LostCopies` nor the source's pauses. A restored copy is hidden, so the ranges in later runs do not mark it again.
+**Cause.** Only the source and its direct partner knew what had been given up. The partner kept that under the cluster that sent a copy, and not the one that made its commits.
 
-**What to try.** The manifest could list each copy's lost stamps, for the restore to record.
+**Fix.** What a cluster has given up goes wherever its snapshots go (`KnownLosses`). A manifest lists the cluster's own ranges and all that it has heard. A run lists those of its source's predecessors, and of the clusters that made its branch.
+A copy is looked up under the cluster that made it, and judged by [the plan that sent it](bug-backup-makes-lost-stamp-trusted.md), so nothing needs to know the copy in advance.
 
-By reading `LostCopies.historyOf`, a copy of another cluster's branch is lost by the `given-up` rows under its origin and source cluster, so a restored partner needs those rows. A copy of the cluster's own branch is lost by `SentLog` and `Pauses` instead. A restored source also needs an answer for copies that arrive after the restore, under an origin that the backup may not know.
+A restored home also needs the base, which is its own snapshot at the lost stamp. A direct sync now pins that if the partner has forked or merged it, and a backup holds it if a copy of the lost one has come home.
+Failing both, the restored home refuses the merge.
 
-**Tests.** `RestoredRescueTest` has a test for each half that is expected to fail. In both, the merge succeeds and its result lacks the lost entity. The same steps pass without the restore.
+**Cost.** A partner keeps a catalog row for each time that its source has stopped. The ranges that a partner's token tells count only for its own copies, or it could make others' mirrors pass for lost.
+So a third cluster that gets the rescue and `main` from two partners' tokens learns of the loss only once the rescue's sender has, and has sent it a run of that `main`.
+A backup of 0.3.1 has its cluster's own ranges, which are used, but nothing of what it had heard.
+
+**Tests.** `RestoredRescueTest`.
