@@ -17,7 +17,7 @@ The lost nodes also erased their replicas on hearing of the revival, though no m
 A node whose replica is unwanted after a newer one applies its whole log, and links its store into `set-aside-*` before it erases anything. On real processes the late commit was in both nodes' copies.
 Setting the whole folder aside would have been simpler, but two such nodes can still be the majority of a shard that was not revived. No command reads the copy, and it takes room until an operator deletes it.
 
-A model that tested the copy found two gaps: [a second revival](bug-rival-revivals.md), which is open, and [a split that the survivor missed](bug-split-missed-by-revival.md), which is closed.
+A model that tested the copy found two gaps: [a second revival](bug-rival-revivals.md) and [a split that the survivor missed](bug-split-missed-by-revival.md). Both are closed.
 
 **Cost.** If two nodes restart together while the third is frozen, the shards serve after 30 s.
 

@@ -13,7 +13,16 @@ six shards that neither revival had named. Their commits were from before any fa
 
 What stays of it: the revival's number leaps at random, and incarnations start from it, so the first history's members cannot reach the second's. Clients' kept reads differ by that number too.
 
-**Left to try.** The same lists, but a node gives up only its copy of the catalog and the replicas of groups that the superseded history revived, moved or split. Its catalog version then goes backwards, which nothing else allows.
-A random identity alone does not say who gives way: each history named the other's node as lost, so only a clock can order them. An epoch from the clock does not fit in 23 bits.
+**Fix.** Three rules, and no folder is given up.
 
-**Test.** `RevivalOfShardsTest.aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside` is marked as expected to fail. `aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder` shows that revivals in a row are no rivals.
+1. A revived catalog's version starts from the second of its revival. The later history then has the higher versions, so the other's nodes take it whole, as lost nodes always did, and no version goes backwards. An epoch from the clock does not fit in 23 bits, but the catalog needs only 32 for its counter, and the logs keep their 40.
+2. Every replica notes its group's last revival. One that is unwanted under a row with another number is set aside before it is erased, and a gateway forgets the terms of another revival.
+3. A revived catalog marks every shard as unconfirmed, and erases none of its replicas until its leader has named the voters (`Relisting`). So shards that the first history moved or split go on where they are. So does one that only the first history revived, if it has a leader before its old members do. Nodes that joined the first history register again.
+
+**Considered.** Without the third rule, a shard that the first history had moved would be left only in `set-aside-*`. Moving it back to the listed members does not work, since a member that has been removed is barred for good.
+
+**A wrong guess.** Raising a node's last incarnation just to that of a confirmed member. The next one was then one that the first history had used for another shard, and was barred: 2 of 4 seeds never refilled.
+
+**Cost.** One change of the catalog for each shard after its revival. If the second survivor's clock is behind the time of the first revival, the first prevails, and the second's commits are set aside. Two revivals in the same second still mix.
+
+**Test.** `RevivalOfShardsTest.aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside` and `MissedByRevivalTest`. `aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder` shows that revivals in a row are no rivals.

@@ -75,9 +75,13 @@ public final class CatalogMachine implements StateMachine {
     new Ledger(store, GROUP).apply(first, batch);
   }
 
-  private void loadProgress() {
+  static CatalogProgress progressIn(Store store) {
     byte[] stored = store.get(Column.META, KeyRange.metaKey(GROUP, PROGRESS));
-    progress = Protos.parse(CatalogProgress.parser(), stored == null ? new byte[0] : stored);
+    return Protos.parse(CatalogProgress.parser(), stored == null ? new byte[0] : stored);
+  }
+
+  private void loadProgress() {
+    progress = progressIn(store);
     verdicts.clear();
     store.forEachValue(
         KeyRange.ofKind(GROUP, VERDICTS),

@@ -58,20 +58,22 @@ public final class Successions {
    * Begins the epoch in this node's copy, from that or from its member's state, whichever is newer.
    * The update must make this node the group's only member.
    */
-  public void begin(Consumer<Catalog.Update> update) {
+  public void begin(long now, Consumer<Catalog.Update> update) {
     Edition members = new Ledger(store, CatalogMachine.GROUP).current();
     Edition last = members.version() > copy.current().version() ? members : copy.current();
-    service.adopt(Draft.whole(last, Epochs.startOfNext(last.version()), update));
+    service.adopt(Draft.whole(last, Epochs.firstVersionAfter(last.version(), now), update));
   }
 
   /** Makes the copy the first state of the group, whose member here must be closed. */
   public void refound(Shard group) {
     Delta whole = copy.current().whole();
+    long applied = CatalogMachine.progressIn(store).getAppliedIndex();
+    long index = Epochs.startOfNext(Math.max(whole.getVersion(), applied));
     Batch erase = new Batch();
     erase.clear(KeyRange.ofGroup(CatalogMachine.GROUP));
     store.write(erase);
     CatalogProgress.Builder start = CatalogProgress.newBuilder().setFoundedAs(group);
-    start.setAppliedIndex(whole.getVersion()).setForgotten(whole.getVersion());
+    start.setAppliedIndex(index).setForgotten(whole.getVersion());
     CatalogMachine.found(store, whole, start.build());
   }
 }

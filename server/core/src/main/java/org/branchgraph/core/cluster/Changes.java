@@ -11,6 +11,7 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
@@ -83,18 +84,34 @@ public final class Changes {
    */
   static void revive(Catalog.Update update, int id, Member survivor, long revival) {
     Shard.Builder group =
-        Groups.require(update, id).toBuilder().setRevivedFrom(survivor).setRevival(revival);
+        Groups.require(update, id).toBuilder()
+            .setRevivedFrom(survivor)
+            .setRevival(revival)
+            .clearUnconfirmed();
     Groups.put(
         update, group.clearMembers().addMembers(newMember(update, survivor.getNode(), revival)));
     Figure.REVIVALS.set(update, revival);
-    Change change = of(update, id);
+    dropMove(update, id);
+  }
+
+  static void dropMove(Catalog.Update update, int group) {
+    Change change = of(update, group);
     if (change != null && change.getChild() == 0) {
-      update.remove(TABLE, Integer.toString(id));
+      drop(update, group);
     }
   }
 
+  static void drop(Catalog.Update update, int group) {
+    update.remove(TABLE, Integer.toString(group));
+  }
+
+  /** Whether a split that is under way makes the shard. */
+  static boolean makes(CatalogView view, int child) {
+    return view.rows(TABLE, "").values().stream().anyMatch(each -> each.getChild() == child);
+  }
+
   /** No incarnation is below the last revival's number, so none is that of a lost history. */
-  private static Member newMember(Catalog.Update update, String address, long revival) {
+  static Member newMember(Catalog.Update update, String address, long revival) {
     NodeRow node = Roster.row(update, address);
     int unused = Math.max(node.getLastIncarnation() + 1, node.getFirstIncarnation());
     int incarnation = Math.max(unused, Math.toIntExact(revival));
@@ -131,7 +148,10 @@ public final class Changes {
     Shard group = Groups.require(update, change.getGroup());
     if (change.getChild() != 0) {
       Groups.put(update, group.toBuilder().setTo(change.getSplitAt()));
-      Groups.put(update, childOf(group, change).toBuilder().setBornAt(now));
+      // Begun before the catalog's revival, the split may be long over and its child have moved.
+      long begun = update.versionOf(TABLE, Integer.toString(change.getGroup()));
+      Shard.Builder child = childOf(group, change).toBuilder().setBornAt(now);
+      Groups.put(update, child.setUnconfirmed(Epochs.isOfLater(update.version(), begun)));
     } else if (change.hasJoining()) {
       int place = group.getMembersList().indexOf(change.getLeaving());
       Member joined = change.getJoining();
@@ -143,7 +163,7 @@ public final class Changes {
     if (change.hasJoining() && change.hasLeaving()) {
       put(update, change.toBuilder().clearJoining());
     } else {
-      update.remove(TABLE, Integer.toString(change.getGroup()));
+      drop(update, change.getGroup());
     }
   }
 

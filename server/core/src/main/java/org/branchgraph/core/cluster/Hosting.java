@@ -42,8 +42,13 @@ final class Hosting {
   static final Method<Empty, Empty> FLUSH =
       new Method<>("cluster.flush", Empty.parser(), Empty.parser());
 
+  /** The replicas that begin within a shard's positions, once they are open. */
+  static final Method<Shard, TenancyList> WITHIN =
+      new Method<>("cluster.replicas-within", Shard.parser(), TenancyList.parser());
+
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long RETRY_MILLIS = 500;
+  private static final long LIST_MILLIS = 5000;
 
   private final Lane lane;
   private final String self;
@@ -52,6 +57,7 @@ final class Hosting {
   private final SetAside setAside;
   private final Replication replication;
   private final CatalogService catalog;
+  private final ClusterClock clock;
   private final IntFunction<Site> sites;
   private final Tenancies tenancies;
   private final Vacancies vacancies;
@@ -65,6 +71,7 @@ final class Hosting {
 
   private long birthsFlushed;
   private @Nullable History history;
+  private Promise<Done> listing = Promise.of(DONE);
   private boolean started;
   private boolean unfinished;
   private boolean catalogIsCurrent;
@@ -78,6 +85,7 @@ final class Hosting {
     history = setAside.history();
     replication = parts.replication();
     catalog = parts.catalog();
+    clock = parts.clock();
     this.sites = sites;
     vacancies = new Vacancies(lane, store);
     tenancies = new Tenancies(store, vacancies);
@@ -91,6 +99,7 @@ final class Hosting {
               flush(lane, store);
               return request;
             });
+    parts.rpc().serve(WITHIN, (slot, shard) -> within(shard));
     catalog.watch(List.of(Table.SHARDS, Table.CATALOG_GROUP, Changes.TABLE), this::reconcileSoon);
   }
 
@@ -158,14 +167,20 @@ final class Hosting {
   private void noteBirth(Shard child) {
     Tenancy parent = tenancies.of(child.getParent());
     if (parent != null && tenancies.of(child.getId()) == null) {
-      tenancies.add(child, parent.getMember());
+      tenancies.addChild(child, parent);
       births++;
     }
   }
 
-  @Nullable Member member(int group) {
-    Tenancy tenancy = tenancies.of(group);
-    return tenancy == null ? null : tenancy.getMember();
+  @Nullable Tenancy tenancy(int group) {
+    return tenancies.of(group);
+  }
+
+  private TenancyList within(Shard shard) {
+    rounds.submit(DONE).await();
+    TenancyList.Builder list = TenancyList.newBuilder();
+    tenancies.all().stream().filter(each -> beginsIn(shard, each)).forEach(list::addTenancies);
+    return list.build();
   }
 
   /** The groups whose replicas here gave up damaged state before the start, and still lack it. */
@@ -186,7 +201,7 @@ final class Hosting {
     CatalogView view = catalog.view();
     boolean current = catalogIsCurrent;
     // Until the catalog has this disk, its new members are meant for another.
-    boolean registered = Roster.row(view, self).getDisk() == disk;
+    boolean registered = Roster.hasDisk(view, self, disk);
     boolean behind = !registered;
     List<Tenancy> kept = followHistory(view);
     for (Tenancy tenancy : tenancies.all()) {
@@ -202,6 +217,10 @@ final class Hosting {
         }
       } else if (open.contains(tenancy.getGroup())) {
         behind |= !followSplits(view, tenancy);
+        if (coverToSplit(view, tenancy) != null) {
+          listSoon(tenancy);
+          behind = true;
+        }
       }
     }
     for (Shard group : Groups.all(view)) {
@@ -220,6 +239,38 @@ final class Hosting {
       replication.noteAllOpen();
     }
     return DONE;
+  }
+
+  /** The shard whose row still has the positions of a child that a revived catalog has missed. */
+  private static @Nullable Shard coverToSplit(CatalogView view, Tenancy tenancy) {
+    if (Groups.get(view, tenancy.getGroup()) != null
+        || !Groups.require(view, CatalogMachine.GROUP).hasRevivedFrom()
+        || Changes.makes(view, tenancy.getGroup())
+        || isUnwanted(view, tenancy)) {
+      return null;
+    }
+    Shard cover = shardOver(view, tenancy);
+    // Until it is confirmed or revived, it is open which history the cover goes on from.
+    return cover == null || cover.getUnconfirmed() || cover.getFrom() == tenancy.getFrom()
+        ? null
+        : cover;
+  }
+
+  private void listSoon(Tenancy child) {
+    if (listing.isDone()) {
+      listing =
+          lane.start(
+              () ->
+                  catalog
+                      .on(lane)
+                      .change(
+                          lane.deadline(LIST_MILLIS),
+                          update -> {
+                            if (coverToSplit(update, child) instanceof Shard cover) {
+                              Relisting.listChild(update, cover, child, clock.now());
+                            }
+                          }));
+    }
   }
 
   /** Returns the replicas of which it has set a copy aside. */
@@ -250,7 +301,13 @@ final class Hosting {
       return false;
     }
     return Groups.require(view, CatalogMachine.GROUP).getRevival() > known
-        || (row == null ? shardOver(view, tenancy) != null : row.getRevival() > known);
+        || (row == null
+            ? shardOver(view, tenancy) != null
+            : row.getRevival() > known || isOfOtherRevival(row, tenancy));
+  }
+
+  private static boolean isOfOtherRevival(Shard row, Tenancy tenancy) {
+    return tenancy.hasRevival() && tenancy.getRevival() != row.getRevival();
   }
 
   /** No majority holds what these hold, and with other lost members they may have gone on. */
@@ -316,7 +373,7 @@ final class Hosting {
     flush(lane, store);
     close(group.getId());
     sites.apply(group.getId()).refound(group);
-    tenancies.handTo(tenancy, group.getMembers(0));
+    tenancies.handTo(tenancy, group);
     births++;
     LOG.warn("Revived {} from this node's replica alone", Groups.name(group.getId()));
   }
@@ -390,14 +447,15 @@ final class Hosting {
     Member member = tenancy.getMember();
     Shard group = Groups.get(view, tenancy.getGroup());
     if (group != null) {
-      return !isRunning(view, group, member);
+      return !isRunning(view, group, member) && !Relisting.mayCorrect(group, tenancy);
     }
     Shard parent = shardOver(view, tenancy);
     if (parent == null) {
       return isDropped(view, tenancy.getGroup());
     }
     // A child of a split is here before its row is, unless its parent went on from another replica.
-    return parent.hasRevivedFrom()
+    return (tenancy.hasRevival() ? isOfOtherRevival(parent, tenancy) : parent.hasRevivedFrom())
+        && !Relisting.mayCorrect(parent, tenancy)
         && !parent.getRevivedFrom().equals(member)
         && !isRunning(view, parent, member);
   }
@@ -409,15 +467,15 @@ final class Hosting {
 
   /** The one that has the replica's first position. No shard takes over those of a dropped one. */
   private static @Nullable Shard shardOver(CatalogView view, Tenancy tenancy) {
-    return view.shards().stream()
-        .filter(shard -> shard.getFrom() <= tenancy.getFrom() && tenancy.getFrom() < shard.getTo())
-        .findAny()
-        .orElse(null);
+    return view.shards().stream().filter(shard -> beginsIn(shard, tenancy)).findAny().orElse(null);
+  }
+
+  private static boolean beginsIn(Shard shard, Tenancy tenancy) {
+    return shard.getFrom() <= tenancy.getFrom() && tenancy.getFrom() < shard.getTo();
   }
 
   private static boolean isDropped(CatalogView view, int id) {
-    return id <= Figure.LAST_SHARD_ID.in(view)
-        && view.rows(Changes.TABLE, "").values().stream().noneMatch(each -> each.getChild() == id);
+    return id <= Figure.LAST_SHARD_ID.in(view) && !Changes.makes(view, id);
   }
 
   private @Nullable Member wanted(CatalogView view, Shard group) {

@@ -18,7 +18,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.log.Member;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -70,6 +70,7 @@ public final class Membership {
   private final RoomWatch roomWatch;
   private Supplier<DiskUse> folder = DiskUse::getDefaultInstance;
   private Supplier<Timings> timings = Timings::getDefaultInstance;
+  private Promise<Done> registered = Promise.of(Done.DONE);
   private volatile boolean joined;
   private volatile boolean draining;
 
@@ -127,8 +128,21 @@ public final class Membership {
   }
 
   private void attend(Site site) {
-    movers.add(new Mover(site, parts.catalog(), parts.clock()));
+    movers.add(
+        new Mover(
+            site,
+            parts.catalog(),
+            parts.clock(),
+            group -> site.lane().on(lane, () -> tenancyOf(group))));
     reports.add(new SiteReports(lane, site));
+  }
+
+  private Tenancy tenancyOf(int group) {
+    Tenancy tenancy = hosting.tenancy(group);
+    if (tenancy == null) {
+      throw UNAVAILABLE.because("this node no longer holds " + Groups.name(group));
+    }
+    return tenancy;
   }
 
   private Site siteOf(int group) {
@@ -168,7 +182,8 @@ public final class Membership {
     }
     parts.catalog().startFeed();
     boolean known = admission.isKnown();
-    Promise<Done> registered = lane.start(admission::register);
+    registered = lane.start(admission::register);
+    parts.catalog().watch(List.of(Table.CATALOG_GROUP), this::registerIfForgotten);
     registered.onDone(unused -> hosting.noteCatalogIsCurrent());
     if (!known) {
       registered.await();
@@ -179,6 +194,14 @@ public final class Membership {
     waits.start();
     joined = true;
     LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
+  }
+
+  /** A revived catalog may have missed that this node joined, or changed its disk. */
+  private void registerIfForgotten() {
+    if (registered.isDone()
+        && !Roster.hasDisk(parts.catalog().view(), self.getAddress(), self.getDisk())) {
+      registered = lane.start(admission::register);
+    }
   }
 
   /** Any thread may ask. */
@@ -286,6 +309,7 @@ public final class Membership {
             .setAddress(self.getAddress())
             .setDisk(self.getDisk())
             .setDraining(draining)
+            .setCatalogVersion(parts.catalog().view().version())
             .setDiskUse(diskUse())
             .addAllUnderRepair(hosting.underRepair())
             .addAllDoubted(parts.replication().doubted())
@@ -299,9 +323,10 @@ public final class Membership {
     }
     for (SiteReports site : reports) {
       for (ReplicaReport replica : site.latest()) {
-        Member member = hosting.member(replica.getGroup());
-        if (member != null) {
-          report.addReplicas(replica.toBuilder().setIncarnation(member.getIncarnation()));
+        Tenancy tenancy = hosting.tenancy(replica.getGroup());
+        if (tenancy != null) {
+          int incarnation = tenancy.getMember().getIncarnation();
+          report.addReplicas(replica.toBuilder().setIncarnation(incarnation));
         }
       }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
@@ -56,6 +57,7 @@ final class Mover {
   private final Lane lane;
   private final Catalog catalog;
   private final Clock clock;
+  private final IntFunction<Promise<Tenancy>> tenancies;
 
   /** The change that each group had, if any, when its present step began. */
   private final Map<Integer, Optional<Change>> stepsUnder = new HashMap<>();
@@ -67,7 +69,8 @@ final class Mover {
 
   private boolean draining;
 
-  Mover(Site site, CatalogService service, Clock clock) {
+  Mover(Site site, CatalogService service, Clock clock, IntFunction<Promise<Tenancy>> tenancies) {
+    this.tenancies = tenancies;
     this.clock = clock;
     this.site = site;
     lane = site.lane();
@@ -144,6 +147,8 @@ final class Mover {
       } else if (draining) {
         handOver(id, group.getMembersList());
         return;
+      } else if (group.getUnconfirmed()) {
+        confirm(group);
       } else if (stray(id) != null) {
         removeStray(id);
       } else if (change != null) {
@@ -155,6 +160,17 @@ final class Mover {
         return;
       }
     }
+  }
+
+  private void confirm(Shard group) {
+    Tenancy own = tenancies.apply(group.getId()).await();
+    ReplicatedLog log = site.log(group.getId());
+    log.confirmLead().await();
+    List<Member> voters = log.members();
+    List<Member> lagging = log.lagging();
+    catalog.change(
+        lane.deadline(STEP_MILLIS),
+        update -> Relisting.confirm(update, group, own, voters, lagging, clock.now()));
   }
 
   /** A voter that the catalog does not list: one whose joining was cancelled too late. */

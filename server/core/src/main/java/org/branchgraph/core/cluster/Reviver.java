@@ -149,11 +149,13 @@ final class Reviver {
     if (best == null) {
       revival.setObstacle("no replica with its data is left; restore a backup");
       return new Case(group, null, revival.build());
-    } else if (best.status().getShard().getTo() > group.row.getTo()) {
+    }
+    List<ReplicaStatus> parts = withChildren(best, group.row, deadline);
+    if (parts.stream().mapToLong(part -> width(part.getShard())).sum() != width(group.row)) {
       revival.setObstacle("the replica that is left has missed a split; restore a backup");
       return new Case(group, null, revival.build());
     }
-    long kept = best.status().getSafe();
+    long kept = parts.stream().mapToLong(ReplicaStatus::getSafe).min().orElseThrow();
     revival
         .setSurvivor(Roster.row(view, best.member().getNode()).getName())
         .setKeptStamp(kept)
@@ -170,18 +172,35 @@ final class Reviver {
           .findFirst()
           .orElse(null);
     }
-    Empty request = Empty.getDefaultInstance();
     return left.stream()
         .filter(group::hasReported)
-        .map(
-            member ->
-                new Candidate(
-                    member,
-                    rpc.call(member.getNode(), group.id(), ShardSite.REPLAYED, request, deadline)
-                        .await()))
+        .map(member -> new Candidate(member, replayed(member, group.id(), deadline)))
         .filter(candidate -> candidate.status().getAppliedIndex() > 0)
         .max(Comparator.comparingLong(candidate -> candidate.status().getAppliedIndex()))
         .orElse(null);
+  }
+
+  private ReplicaStatus replayed(Member member, int group, Deadline deadline) {
+    Empty request = Empty.getDefaultInstance();
+    return rpc.call(member.getNode(), group, ShardSite.REPLAYED, request, deadline).await();
+  }
+
+  /** Children that have no rows yet are revived with their parent. */
+  private List<ReplicaStatus> withChildren(Candidate parent, Shard row, Deadline deadline) {
+    if (parent.status().getShard().getTo() >= row.getTo()) {
+      return List.of(parent.status());
+    }
+    return rpc
+        .call(parent.member().getNode(), Exchange.CONTROL_SLOT, Hosting.WITHIN, row, deadline)
+        .await()
+        .getTenanciesList()
+        .stream()
+        .map(each -> replayed(each.getMember(), each.getGroup(), deadline))
+        .toList();
+  }
+
+  private static long width(Shard shard) {
+    return shard.getTo() - shard.getFrom();
   }
 
   private static List<String> branchesOn(CatalogView view, Shard shard) {
@@ -255,11 +274,14 @@ final class Reviver {
       catalog
           .successions()
           .begin(
+              // Without a majority, the cluster's clock has not counted this node's time down.
+              Math.max(clock.now(), clock.wall()),
               update -> {
                 long revival =
                     Figure.REVIVALS.in(update) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
                 Changes.revive(update, CatalogMachine.GROUP, request.getSurvivor(), revival);
-                ShardIds.skipLost(update);
+                ShardIds.skipLost(update, lane.random());
+                Relisting.doubtAll(update);
                 // The lost members may have recorded syncs and backups that the survivor never
                 // heard of.
                 LostCommits.noteSent(update, clock.now());

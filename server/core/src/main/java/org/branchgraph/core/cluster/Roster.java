@@ -56,6 +56,11 @@ public final class Roster {
     return Invariants.present(view.get(Table.NODES, address), "a row for node " + address);
   }
 
+  /** False also for a node that a revived catalog has never heard of. */
+  static boolean hasDisk(CatalogView view, String address, long disk) {
+    return view.get(Table.NODES, address) instanceof NodeRow node && node.getDisk() == disk;
+  }
+
   static void put(Catalog.Update update, NodeRow.Builder node) {
     update.put(Table.NODES, node.getAddress(), node.build());
   }

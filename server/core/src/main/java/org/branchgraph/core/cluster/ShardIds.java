@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
@@ -15,7 +16,9 @@ import org.branchgraph.core.store.KeyRange;
  */
 final class ShardIds {
   /** More splits than a catalog's survivor is likely to have missed. */
-  private static final int SKIPPED = 1000;
+  private static final int SKIPPED_MIN = 1000;
+
+  private static final int SKIPPED_MAX = 100_000;
 
   private final BitSet issuers = new BitSet();
   private final long end;
@@ -32,9 +35,10 @@ final class ShardIds {
         .forEach(change -> issuers.set(Stamps.issuerOf(change.getChild())));
   }
 
-  /** Passes over those that the lost members of a revived catalog may have dealt out. */
-  static void skipLost(Catalog.Update update) {
-    Figure.LAST_SHARD_ID.set(update, Figure.LAST_SHARD_ID.in(update) + SKIPPED);
+  /** Passes over those that the lost members, or a revival that was missed, may have dealt out. */
+  static void skipLost(Catalog.Update update, RandomGenerator random) {
+    int skipped = random.nextInt(SKIPPED_MIN, SKIPPED_MAX);
+    Figure.LAST_SHARD_ID.set(update, Figure.LAST_SHARD_ID.in(update) + skipped);
   }
 
   /** 0 if the cluster has as many shards as it can have. */

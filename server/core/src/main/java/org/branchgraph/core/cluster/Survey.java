@@ -128,6 +128,7 @@ final class Survey {
   private NodeReport.Builder timed(String node, SurveyRequest request, Deadline deadline) {
     long sent = lane.nanos();
     NodeReport report = rpc.call(node, Exchange.CONTROL_SLOT, REPORT, request, deadline).await();
+    catalog.successions().follow(node, report.getCatalogVersion());
     return report.toBuilder()
         .setTravelMillis((lane.nanos() - sent) / 1_000_000 - report.getWorkMillis());
   }

@@ -48,6 +48,14 @@ final class Tenancies {
 
   void add(Shard shard, Member member) {
     Tenancy.Builder tenancy = Tenancy.newBuilder().setGroup(shard.getId()).setMember(member);
+    place(tenancy.setRevival(shard.getRevival()), shard);
+  }
+
+  void addChild(Shard child, Tenancy parent) {
+    place(parent.toBuilder().setGroup(child.getId()), child);
+  }
+
+  private void place(Tenancy.Builder tenancy, Shard shard) {
     put(tenancy.setFrom(shard.getFrom()).setTo(shard.getTo()).build(), new Batch());
   }
 
@@ -58,8 +66,9 @@ final class Tenancies {
     put(tenancy.toBuilder().setTo(to).build(), batch);
   }
 
-  void handTo(Tenancy tenancy, Member heir) {
-    put(tenancy.toBuilder().setMember(heir).build(), new Batch());
+  void handTo(Tenancy tenancy, Shard revived) {
+    Tenancy.Builder heir = tenancy.toBuilder().setMember(revived.getMembers(0));
+    put(heir.setRevival(revived.getRevival()).build(), new Batch());
   }
 
   void remove(Tenancy tenancy) {

@@ -100,6 +100,10 @@ public final class Router {
     @Nullable String leader;
 
     long term;
+
+    /** The shard's revival, since terms compare only within one. */
+    long revival;
+
     long heardNanos;
 
     /** Present while the leader is being looked for. */
@@ -445,6 +449,10 @@ public final class Router {
   }
 
   private List<Promise<ReplicaStatus>> probeAll(int shard, Route route, Promise<Done> found) {
+    if (catalog.view().shard(shard) instanceof Shard row && row.getRevival() != route.revival) {
+      route.revival = row.getRevival();
+      route.term = 0;
+    }
     List<String> nodes = members(shard);
     if (route.rumour != null && !nodes.contains(route.rumour)) {
       nodes.add(route.rumour);

@@ -356,8 +356,6 @@ class RevivalOfShardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "nothing writes the row of a child whose split the revived catalog never heard of")
   void aSplitThatOnlyTheSurvivorsCatalogMissedLeavesEveryEntityReadable() {
     Seeds.run(
         2,
@@ -392,7 +390,6 @@ class RevivalOfShardsTest {
   }
 
   @Test
-  @ExpectedToFail("two revivals from one catalog reach the same versions and terms")
   void aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside() {
     Seeds.run(
         12,
@@ -527,7 +524,7 @@ class RevivalOfShardsTest {
     return branch.read(tx -> tx.scan()).stream().map(Entity::getId).collect(Collectors.toSet());
   }
 
-  private static List<Revival> revive(
+  static List<Revival> revive(
       SimCluster cluster, SimNode[] through, List<SimNode> lost, boolean acceptLoss) {
     ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(acceptLoss);
     lost.forEach(node -> request.addLost(node.name()));
