@@ -14,9 +14,8 @@ A shard that stays down may or may not have run on, and nobody else can tell. So
 so the client first asks other nodes. That also holds when the clocks were right. There is one new catalog row, which earlier builds ignore.
 Nothing is checked until the first row is written, a second or two after the founding or upgrade, nor on a node whose copy of the catalog a crash has taken back to before then.
 
-**A bug that the fix brought, and that is open.** A model that tested it broke the link between the catalog's node and a shard's leader across a full stop, with one replica. Every shard ran, but weak reads counted as stale until the link was back:
-`Eras` needs the leader's report, and a survey takes no detour. With three replicas one broken link did no harm in six tries, but a partition that cut the catalog's nodes from the others did, in its one run. The fix stays, since a stamp that lacks commits is worse. Letting the survey take detours has not been tried.
+The fix made weak reads depend on the steward's reach, which was [another bug](bug-resumed-shard-goes-unheard.md). Its fix has removed part of this cost.
 
 **Other ways.** None was built. Each gateway could ask the shards itself, but on a wide branch that costs nodes times shards just after a restart. Waiting only for the first seconds would miss a shard whose nodes come back later, which is the likely case.
 
-**Test.** `ClockRestartTest.aSnapshotsStampHoldsTheCommitsOfAShardThatRanForLongerThanTheRest`. `oneBrokenLinkAfterAFullStopLeavesWeakReadsFresh` is marked as expected to fail.
+**Test.** `ClockRestartTest.aSnapshotsStampHoldsTheCommitsOfAShardThatRanForLongerThanTheRest`.

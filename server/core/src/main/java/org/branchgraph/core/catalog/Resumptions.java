@@ -1,5 +1,6 @@
 package org.branchgraph.core.catalog;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,15 @@ public final class Resumptions {
     update.put(TABLE, "", resumption);
   }
 
-  /** Whether the record has all of the layer's shards in this era. */
-  public static boolean covers(Resumption resumption, long era, CatalogView catalog, int layer) {
-    return resumption.getEra() == era
-        && (resumption.getAwaitedCount() == 0
-            || catalog.shardsOf(layer).stream()
-                .noneMatch(shard -> resumption.getAwaitedList().contains(shard.getId())));
+  /** The layer's shards that the record does not have in this era. */
+  public static List<Shard> lacking(Resumption record, long era, CatalogView catalog, int layer) {
+    if (record.getEra() != era) {
+      return catalog.shardsOf(layer);
+    }
+    return record.getAwaitedCount() == 0
+        ? List.of()
+        : catalog.shardsOf(layer).stream()
+            .filter(shard -> record.getAwaitedList().contains(shard.getId()))
+            .toList();
   }
 }

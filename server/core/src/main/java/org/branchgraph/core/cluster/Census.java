@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
@@ -118,6 +119,13 @@ final class Census {
       Changes.running(row, group.change).forEach(member -> hosted.put(member.getNode(), group));
     }
     answers.forEach(this::add);
+  }
+
+  /** As if those nodes had answered too. */
+  Census with(List<NodeReport> others) {
+    return others.isEmpty()
+        ? this
+        : new Census(view, Stream.concat(others.stream(), reports.values().stream()).toList());
   }
 
   private void add(NodeReport node) {

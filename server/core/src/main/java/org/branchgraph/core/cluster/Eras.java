@@ -1,16 +1,31 @@
 package org.branchgraph.core.cluster;
 
+import java.util.List;
 import java.util.Objects;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 
 /** Keeps the catalog's {@link Resumptions} up to date. */
 final class Eras {
-  private Eras() {}
+  private final Lane lane;
+  private final Clock clock;
+  private final Survey survey;
 
-  static void plan(Census census, Plan plan, Clock clock) {
+  /** From nodes behind a broken link. It is used a round later, so that no round waits for it. */
+  private Promise<List<NodeReport>> hearsay = Promise.of(List.of());
+
+  Eras(Lane lane, Clock clock, Survey survey) {
+    this.lane = lane;
+    this.clock = clock;
+    this.survey = survey;
+  }
+
+  void plan(Census direct, Plan plan) {
+    Census census = hearsay.isDone() ? direct.with(hearsay.await()) : direct;
     Resumption last = Resumptions.last(census.view);
     long era = clock.era();
     Resumption known = last != null && last.getEra() == era ? last : null;
@@ -29,6 +44,12 @@ final class Eras {
       } else {
         next.addAwaited(group.id());
       }
+    }
+    if (hearsay.isDone()) {
+      hearsay =
+          next.getAwaitedCount() == 0
+              ? Promise.of(List.of())
+              : lane.spawn(() -> survey.hearsay(direct));
     }
     Resumption resumption = next.build();
     // The first record waits for all, since a new cluster has nothing from an earlier era.

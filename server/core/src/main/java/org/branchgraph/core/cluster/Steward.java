@@ -21,6 +21,7 @@ final class Steward {
   private final Lulls lulls;
   private final Stragglers stragglers;
   private final Outages outages;
+  private final Eras eras;
 
   Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
     this.lane = lane;
@@ -28,6 +29,7 @@ final class Steward {
     this.clock = clock;
     this.survey = survey;
     attendance = new Attendance(lane);
+    eras = new Eras(lane, clock, survey);
     outages = new Outages(lane);
     stragglers = new Stragglers(lane);
     lulls = new Lulls(lane);
@@ -43,7 +45,7 @@ final class Steward {
     Plan plan = new Plan(census, lulls.current(), attendance.returning());
     attendance.take(census, plan);
     Absences.plan(census, attendance, plan, clock.now());
-    Eras.plan(census, plan, clock);
+    eras.plan(census, plan);
     Repairs.plan(census, attendance, plan);
     stragglers.plan(census, plan);
     outages.take(census);

@@ -89,17 +89,33 @@ final class Survey {
   /** A relay that fails, or that cannot reach some nodes, does not make them look dead. */
   private List<NodeReport> relay(List<String> nodes, SurveyRequest terms) {
     String relay = nodes.stream().filter(answered::contains).findFirst().orElse(nodes.getFirst());
-    SurveyRequest request = terms.toBuilder().addAllNodes(nodes).build();
-    Promise<SurveyReply> reply =
-        rpc.call(relay, Exchange.CONTROL_SLOT, RELAY, request, lane.deadline(RELAY_MILLIS));
-    List<NodeReport> reports = new ArrayList<>();
-    if (reply.settle() == null) {
-      reports.addAll(reply.await().getReportsList());
-    }
+    List<NodeReport> reports = new ArrayList<>(askThrough(relay, nodes, terms));
     List<String> missing = new ArrayList<>(nodes);
     reports.forEach(report -> missing.remove(report.getAddress()));
     reports.addAll(ask(missing, terms));
     return reports;
+  }
+
+  /** What the nodes that the census lacks tell one that it has, which is picked at random. */
+  List<NodeReport> hearsay(Census census) {
+    List<String> silent = new ArrayList<>();
+    List<String> relays = new ArrayList<>();
+    for (String node : Roster.present(census.view)) {
+      (census.report(node) == null ? silent : relays).add(node);
+    }
+    relays.remove(rpc.self());
+    if (silent.isEmpty() || relays.isEmpty()) {
+      return List.of();
+    }
+    String relay = relays.get(lane.random().nextInt(relays.size()));
+    return askThrough(relay, silent, SurveyRequest.newBuilder().setPace(pace).build());
+  }
+
+  private List<NodeReport> askThrough(String relay, List<String> nodes, SurveyRequest terms) {
+    SurveyRequest request = terms.toBuilder().addAllNodes(nodes).build();
+    Promise<SurveyReply> reply =
+        rpc.call(relay, Exchange.CONTROL_SLOT, RELAY, request, lane.deadline(RELAY_MILLIS));
+    return reply.settle() == null ? reply.await().getReportsList() : List.of();
   }
 
   private List<NodeReport> ask(List<String> nodes, SurveyRequest terms) {

@@ -195,6 +195,8 @@ public final class Replica implements StateMachine {
         ReplicaStatus.newBuilder()
             .setShard(shard())
             .setSafe(state.safe(layer))
+            .setEra(era())
+            .setEraStart(eraStart())
             .setAppliedIndex(appliedIndex());
     if (leader != null) {
       status.setTerm(leader.proposer.term()).setClock(leader.proposer.now());

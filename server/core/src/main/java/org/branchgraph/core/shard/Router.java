@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Method;
@@ -431,14 +433,26 @@ public final class Router {
             List<Promise<ReplicaStatus>> replies = probeAll(shard, route, found);
             lane.sleep(pause);
             replies.forEach(reply -> reply.endsBy(period));
-            if (!found.isDone() && route.rumour != null && route.informant != null) {
-              rpc.detours().consider(route.rumour, route.informant);
+            if (!found.isDone()) {
+              considerDetour(shard, route);
             }
             pause = Math.min(PROBE_PERIOD_MILLIS, pause * 3 / 2);
           }
           endSearch(route, found);
         });
     return found;
+  }
+
+  /** A shard's only replica has no other to speak for it, so any node is tried as the way. */
+  private void considerDetour(int shard, Route route) {
+    List<String> members = members(shard);
+    if (members.size() == 1) {
+      Set<String> nodes = catalog.view().rows(Table.NODES, "").keySet();
+      String via = Iterables.get(nodes, lane.random().nextInt(nodes.size()));
+      rpc.detours().consider(members.getFirst(), via);
+    } else if (route.rumour != null && route.informant != null) {
+      rpc.detours().consider(route.rumour, route.informant);
+    }
   }
 
   private static void endSearch(Route route, Promise<Done> found) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,10 +35,17 @@ final class Fallbacks {
    */
   record Offer(long stamp, boolean cutOff) {}
 
+  /** What one shard's replicas said a moment ago. */
+  record Poll(List<ReplicaStatus> answers, boolean cutOff) {
+    long stamp() {
+      return answers.stream().mapToLong(ReplicaStatus::getSafe).max().orElse(0);
+    }
+  }
+
   private final Rpc rpc;
   private final Router router;
   private final Catalog catalog;
-  private final Map<Integer, Promise<Offer>> recentPolls = new LinkedHashMap<>();
+  private final Map<Integer, Promise<Poll>> recentPolls = new LinkedHashMap<>();
 
   Fallbacks(Rpc rpc, Router router, Catalog catalog) {
     this.rpc = rpc;
@@ -54,22 +62,22 @@ final class Fallbacks {
   Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
     Set<Integer> needed = new LinkedHashSet<>();
     spans.forEach(span -> needed.add(router.shardToRead(catalog.view(), span.position(layer))));
-    List<Promise<Offer>> required = needed.stream().map(this::poll).toList();
-    List<Promise<Offer>> sampled =
+    List<Promise<Poll>> required = needed.stream().map(this::poll).toList();
+    List<Promise<Poll>> sampled =
         catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
             .map(Shard::getId)
             .map(this::poll)
             .toList();
     long stamp = Long.MAX_VALUE;
     boolean cutOff = false;
-    for (Promise<Offer> poll : required) {
-      Offer offer = poll.await(deadline, "a replica");
+    for (Promise<Poll> poll : required) {
+      Poll offer = poll.await(deadline, "a replica");
       cutOff |= offer.cutOff();
       stamp = Math.min(stamp, offer.stamp());
     }
     boolean heldBack = stamp < recent;
-    for (Promise<Offer> poll : sampled) {
-      Offer offer = poll.await(deadline, "a replica");
+    for (Promise<Poll> poll : sampled) {
+      Poll offer = poll.await(deadline, "a replica");
       cutOff |= heldBack && offer.cutOff();
       stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
     }
@@ -88,8 +96,8 @@ final class Fallbacks {
         .toList();
   }
 
-  private Promise<Offer> poll(int shard) {
-    Promise<Offer> poll = recentPolls.get(shard);
+  Promise<Poll> poll(int shard) {
+    Promise<Poll> poll = recentPolls.get(shard);
     if (poll == null) {
       poll = rpc.lane().spawn(() -> ask(shard));
       recentPolls.put(shard, poll);
@@ -99,24 +107,24 @@ final class Fallbacks {
   }
 
   /** A replica that can be reached but does not answer is only slow, and proves no partition. */
-  private Offer ask(int shard) {
+  private Poll ask(int shard) {
     Deadline deadline = rpc.lane().deadline(POLL_MILLIS);
     StatusRequest request = StatusRequest.getDefaultInstance();
     Map<String, Promise<ReplicaStatus>> replies = new LinkedHashMap<>();
     for (String node : router.members(shard)) {
       replies.put(node, router.send(node, shard, ShardCalls.STATUS, request, deadline));
     }
-    long best = 0;
+    List<ReplicaStatus> answers = new ArrayList<>();
     boolean cutOff = true;
     for (Map.Entry<String, Promise<ReplicaStatus>> reply : replies.entrySet()) {
       if (reply.getValue().settle() == null) {
         ReplicaStatus status = reply.getValue().await();
-        best = Math.max(best, status.getSafe());
+        answers.add(status);
         cutOff &= status.getCutOff();
       } else {
         cutOff &= !rpc.reaches(reply.getKey());
       }
     }
-    return new Offer(best, cutOff);
+    return new Poll(answers, cutOff);
   }
 }

@@ -49,7 +49,13 @@ public final class Gateway {
             catalog,
             reader,
             heap,
-            new SnapshotFactory(clock, new SnapshotFloor(clock), views, router, fallbacks),
+            new SnapshotFactory(
+                clock,
+                new SnapshotFloor(clock),
+                views,
+                router,
+                fallbacks,
+                new RollCall(fallbacks, clock)),
             new Committer.Factory(
                 router,
                 clock,

@@ -13,7 +13,12 @@ import org.branchgraph.core.view.Views;
 
 /** Opens the kind of snapshot that a transaction asks for. */
 record SnapshotFactory(
-    Clock clock, SnapshotFloor floor, Views views, Router router, Fallbacks fallbacks) {
+    Clock clock,
+    SnapshotFloor floor,
+    Views views,
+    Router router,
+    Fallbacks fallbacks,
+    RollCall rollCall) {
 
   /** For the past, or a mirror. */
   static boolean isFixed(Branch branch, Begin begin) {
@@ -30,7 +35,7 @@ record SnapshotFactory(
   }
 
   WeakSnapshot weak(BranchReader layers, Begin begin) {
-    return new WeakSnapshot(layers, clock, floor, views, fallbacks, begin);
+    return new WeakSnapshot(layers, clock, floor, views, fallbacks, rollCall, begin);
   }
 
   StrongSnapshot strong(BranchReader layers, Claim claim, long after, boolean collector) {

@@ -124,9 +124,17 @@ final class TimeChecks {
     List<String> others =
         nodes.stream().filter(node -> !node.equals(rpc.self()) && rpc.reaches(node)).toList();
     Deadline deadline = lane.deadline(ANSWER_MILLIS);
+    Set<String> awaited = new HashSet<>(others);
     for (String node : others) {
       rpc.call(node, CONTROL_SLOT, NOW, Empty.getDefaultInstance(), deadline)
-          .onDone(answer -> judge(answer, verdict));
+          .onDone(
+              answer -> {
+                judge(answer, verdict);
+                awaited.remove(node);
+                if (awaited.isEmpty()) {
+                  verdict.complete(Verdict.UNANSWERED);
+                }
+              });
     }
     return !others.isEmpty() && verdict.endsBy(deadline) ? verdict.await() : Verdict.UNANSWERED;
   }

@@ -14,6 +14,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -60,7 +61,10 @@ final class WeakSnapshot implements Snapshot {
   /** Looking ahead only saves work, so it does not wait for a failover. */
   private static final long LOOK_AHEAD_MILLIS = 100;
 
-  /** A shard that has not entered an era of this age is taken to be down. */
+  /** The catalog mostly has all shards by then, which saves every node from asking each. */
+  private static final long RECORDING_MAX = 3 * Stamps.SECOND;
+
+  /** A shard within reach that has not entered an era of this age is taken to be down. */
   private static final long RESUMING_MAX = 15 * Stamps.SECOND;
 
   private final BranchReader layers;
@@ -68,6 +72,7 @@ final class WeakSnapshot implements Snapshot {
   private final SnapshotFloor floor;
   private final Views views;
   private final Fallbacks fallbacks;
+  private final RollCall rollCall;
   private final long ownLast;
   private final boolean freshOnly;
   private long takenAt;
@@ -95,12 +100,14 @@ final class WeakSnapshot implements Snapshot {
       SnapshotFloor floor,
       Views views,
       Fallbacks fallbacks,
+      RollCall rollCall,
       Begin begin) {
     this.layers = layers;
     this.clock = clock;
     this.floor = floor;
     this.views = views;
     this.fallbacks = fallbacks;
+    this.rollCall = rollCall;
     ownLast = begin.getOwnLast();
     freshOnly = begin.getFreshOnly();
     lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
@@ -221,7 +228,7 @@ final class WeakSnapshot implements Snapshot {
       } catch (Failure failure) {
         if (failure.kind() == EXPIRED && droppedBack) {
           throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");
-        } else if (!failure.isTransient()) {
+        } else if (!failure.isTransient() || failure.kind() == CUT_OFF) {
           throw failure;
         } else if (!dropBack(offerFor(spans, deadline))) {
           deadline.backOff(tries, failure);
@@ -302,30 +309,47 @@ final class WeakSnapshot implements Snapshot {
   /** The stamp stands for all of the branch's shards, also for those that are never read. */
   private void requireShardsResumed(Deadline deadline) {
     lacksShard = false;
-    if (!layers.isWide() || passEraStart()) {
+    if (!layers.isWide() || passRecordedEraStart().isEmpty()) {
       return;
-    } else if (clock.now() - era < RESUMING_MAX) {
-      throw UNAVAILABLE.because("the branch's shards have not all resumed yet; try again");
+    } else if (clock.now() - era < RECORDING_MAX) {
+      throw notResumed();
     }
-    views.catchUp(freshOnly, deadline);
+    RollCall.Result result = passEraStart(deadline);
+    if (result == RollCall.Result.SOME_LATE && clock.now() - era < RESUMING_MAX) {
+      throw notResumed();
+    } else if (result != RollCall.Result.ALL_ENTERED) {
+      // The shard may have resumed before it fell silent.
+      views.catchUp(freshOnly, deadline);
+      lacksShard = passEraStart(deadline) != RollCall.Result.ALL_ENTERED;
+    }
     if (era != clock.era()) {
       throw clockJustSet();
-    }
-    lacksShard = !passEraStart();
-    if (lacksShard && freshOnly) {
+    } else if (lacksShard && freshOnly) {
       throw CUT_OFF.because("this node has not heard of all the branch's shards since a restart");
     }
   }
 
-  /** Keeps the stamp above the branch's commits of earlier eras. False if those are not known. */
-  private boolean passEraStart() {
+  /** Keeps the stamp above the commits of earlier eras, on the shards that have resumed. */
+  private RollCall.Result passEraStart(Deadline deadline) {
+    RollCall.Result result = rollCall.ask(passRecordedEraStart(), deadline);
+    runningSince = Math.max(runningSince, rollCall.start());
+    return result;
+  }
+
+  /** As {@link #passEraStart}, by the catalog alone. Returns the shards that this leaves out. */
+  private List<Shard> passRecordedEraStart() {
     CatalogView catalog = layers.catalog().view();
     Resumption resumption = Resumptions.last(catalog);
-    if (resumption != null && Resumptions.covers(resumption, era, catalog, layers.id())) {
+    if (resumption == null) {
+      return List.of();
+    } else if (resumption.getEra() == era) {
       runningSince = Math.max(runningSince, resumption.getStart());
-      return true;
     }
-    return resumption == null;
+    return Resumptions.lacking(resumption, era, catalog, layers.id());
+  }
+
+  private static Failure notResumed() {
+    return UNAVAILABLE.because("the branch's shards have not all resumed yet; try again");
   }
 
   private static Failure clockJustSet() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.branchgraph.api.Begin;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.CatalogMachine;
@@ -25,7 +26,6 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Outages whose length the clocks do not show, since they are slow or set back afterwards. */
 class ClockRestartTest {
@@ -136,7 +136,6 @@ class ClockRestartTest {
   }
 
   @Test
-  @ExpectedToFail("a shard counts as resumed only once the steward has reached its leader directly")
   void oneBrokenLinkAfterAFullStopLeavesWeakReadsFresh() {
     Seeds.run(
         2,
@@ -155,7 +154,66 @@ class ClockRestartTest {
 
           main.write(tx -> tx.set("root", Map.of("level", 1)));
           assertThat(freshSnapshot(main)).isNotEqualTo(NONE);
+          SimNode holder = cluster.leaderOf(cluster.shardOf(main, "root").getId());
+          assertThat(freshSnapshot(cluster.client(holder).branch(main))).isNotEqualTo(NONE);
         });
+  }
+
+  @Test
+  void aCatalogThatStaysDownAfterAFullStopLeavesWeakReadsFresh() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(3, 1));
+          SimBranch main = cluster.client().branch("main");
+          world.sleep(5000);
+          long last = main.write(tx -> GAUGES.forEach(id -> tx.create(id, "Gauge", Map.of())));
+          stopAll(cluster);
+          cluster.nodes().forEach(node -> node.host().setClockError(-60_000));
+          cluster.nodes().forEach(node -> cluster.replication().hold(0, node.address()));
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(8000);
+
+          assertThat(freshSnapshot(main)).isBetween(last, NONE - 1);
+        });
+  }
+
+  @Test
+  void weakReadsDoNotWaitLongForAShardThatIsCutOffSinceAFullStop() {
+    Seeds.run(
+        8,
+        world -> {
+          SimSpec spec = SimSpec.of(9).withShards(2, 1).withRules(each -> each.setBalance(false));
+          SimCluster cluster = SimCluster.start(world, spec);
+          SimBranch main = cluster.client().branch("main");
+          String gauge = Stage.idIn(1 - (int) (Keys.hash(Keys.header("root")) >> 31), "gauge/");
+          List<SimNode> far = replicasOf(cluster, cluster.shardOf(main, gauge));
+          SimNode near = replicasOf(cluster, cluster.shardOf(main, "root")).getFirst();
+          world.sleep(5000);
+          stopAll(cluster);
+          cluster.isolate(far);
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(7000);
+
+          SimBranch reader = cluster.client(near).withTimeout(2000).branch(main);
+          SimTransaction write = reader.weak();
+          write.create(
+              Stage.idIn((int) (Keys.hash(Keys.header("root")) >> 31), "near/"), "Gauge", Map.of());
+          write.commit();
+          long asked = world.millis();
+          SimTransaction choosy = reader.begin(Begin.newBuilder().setFreshOnly(true));
+          assertThat(ClientError.codeOf(() -> choosy.get("root"))).isNotNull();
+          assertThat(world.millis() - asked).as("until it may ask elsewhere").isLessThan(1000);
+          SimTransaction read = reader.weak();
+          assertThat(read.get("root")).isNotNull();
+          assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
+        });
+  }
+
+  private static void stopAll(SimCluster cluster) {
+    cluster.nodes().forEach(node -> node.host().store().flush());
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.world().sleep(10_000);
   }
 
   private static List<SimNode> replicasOf(SimCluster cluster, ShardStatus shard) {
