@@ -9,10 +9,13 @@
 **Fix.** One dial to a peer goes ahead, and the others wait for its handshake (`Approach`). It stays open for as long as the peer is silent, and is probed every second. While the peer's kernel answers those probes, no failed dial counts as a cut.
 Further dials go at doubling intervals, in case a proxy holds the first.
 
-**Still open.** A node whose first dial meets a queue that others have filled gets nothing back. It sends the same packets and receives the same none as in a cut, so the two cannot be told apart from the dial.
+That left 600 peers filling Linux's default of 4,096 places in ten minutes, after which a node that first dialled got nothing back. The dialler can do nothing about that, but the listener can:
+it now opens 16 sockets on its port with `SO_REUSEPORT`, and the kernel spreads dials over their queues. A peer dials once more whenever the freeze has doubled, so 1,000 peers would need 65 doublings.
+The first socket binds before it allows sharing, so a second node on the same port is still refused.
+
+**Still open** only if other programs fill all 65,536 places during one freeze. A node whose first dial meets a queue that others have filled gets nothing back. It sends the same packets and receives the same none as in a cut, so the two cannot be told apart from the dial.
 Other nodes cannot tell it either, since their reaching the peer is just what a partial cut looks like. A dial to a closed port would be answered, but so it is through a firewall that cuts only the peers' port.
-With Linux's default of 4,096 places, 600 peers now need about ten minutes of a freeze to fill the queue, and each of them is by then proof against it.
 
-**Cost.** Dials that overlap take the time of two handshakes.
+**Cost.** Dials that overlap take the time of two handshakes. A node has 15 more descriptors.
 
-**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds`. The open case is marked beside it.
+**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds` and `aFrozenPeerStillAcceptsADialAfterFourTimesAsManyAsOneQueueHolds`. The open case is marked beside them.

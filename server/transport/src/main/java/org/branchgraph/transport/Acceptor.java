@@ -44,7 +44,7 @@ final class Acceptor implements EpollIoHandle {
       Socket listener,
       IoEventLoop loop,
       Certificates certificates,
-      int handshakesMax,
+      Lobby<TlsSocket> lobby,
       LongSupplier cluster,
       Function<Hello, Links> destinations) {
     this.listener = listener;
@@ -52,7 +52,7 @@ final class Acceptor implements EpollIoHandle {
     this.certificates = certificates;
     this.cluster = cluster;
     this.destinations = destinations;
-    lobby = new Lobby<>("peers", handshakesMax, TlsSocket::close);
+    this.lobby = lobby;
   }
 
   /** Has the loop close the socket when it ends, and returns what starts the accepting. */

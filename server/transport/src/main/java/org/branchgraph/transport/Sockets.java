@@ -6,6 +6,8 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Makes the sockets for peers, none of which ever blocks. */
 final class Sockets {
@@ -13,6 +15,12 @@ final class Sockets {
   private static final int SILENCE_MILLIS_MAX = 2000;
 
   private static final int KEEPALIVE_SECONDS = 60;
+
+  /**
+   * Each has an accept queue of its own. While a node is frozen, each peer leaves a dial there
+   * whenever the freeze has doubled in length, and a full queue would look like a cut to the next.
+   */
+  private static final int LISTENERS = 16;
 
   // Linux's numbers for the options that Netty sets only on its own channels.
   private static final int IPPROTO_IP = 0;
@@ -28,12 +36,28 @@ final class Sockets {
 
   private Sockets() {}
 
-  /** The sockets that it accepts inherit its options. */
-  static Socket listening(InetSocketAddress address) throws IOException {
+  /** Several on one address. The sockets that they accept inherit their options. */
+  static List<Socket> listening(InetSocketAddress address) throws IOException {
+    List<Socket> listeners = new ArrayList<>();
+    try {
+      while (listeners.size() < LISTENERS) {
+        listeners.add(listener(address, listeners.isEmpty()));
+      }
+      return listeners;
+    } catch (IOException e) {
+      listeners.forEach(Sockets::close);
+      throw e;
+    }
+  }
+
+  private static Socket listener(InetSocketAddress address, boolean first) throws IOException {
     return open(
         socket -> {
           socket.setReuseAddress(true);
+          // The first shares the port only once it has it, so that a second node is still refused.
+          socket.setReusePort(!first);
           socket.bind(resolved(address));
+          socket.setReusePort(true);
           // The kernel lowers this to its own limit.
           socket.listen(Integer.MAX_VALUE);
         });

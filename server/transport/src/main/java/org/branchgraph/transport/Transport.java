@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +51,7 @@ public final class Transport implements AutoCloseable {
   /** By peer. It belongs to the loop for handshakes. */
   private final Map<String, Approach> approaches = new HashMap<>();
 
-  private final Runnable startAccepting;
+  private final List<Runnable> startsOfAccepting = new ArrayList<>();
   private volatile LongSupplier cluster = () -> 0;
 
   /**
@@ -87,22 +88,25 @@ public final class Transport implements AutoCloseable {
     }
     int dataLanes = Math.max(1, loops.size() - 1);
     queuedBytesMax = Math.min(QUEUED_BYTES_MAX, budget.heapBytes() / 8 / dataLanes);
-    Socket listener;
+    List<Socket> listeners;
     try {
-      listener = Sockets.listening(address);
+      listeners = Sockets.listening(address);
     } catch (IOException e) {
       close();
       throw new IOException("cannot listen for peers on " + self + ": " + e.getMessage(), e);
     }
-    startAccepting =
-        new Acceptor(
-                listener,
-                handshakes,
-                certificates,
-                handshakesMax,
-                this::cluster,
-                hello -> peers(hello.traffic()).links(hello.lane()))
-            .register();
+    Lobby<TlsSocket> lobby = new Lobby<>("peers", handshakesMax, TlsSocket::close);
+    for (Socket listener : listeners) {
+      startsOfAccepting.add(
+          new Acceptor(
+                  listener,
+                  handshakes,
+                  certificates,
+                  lobby,
+                  this::cluster,
+                  hello -> peers(hello.traffic()).links(hello.lane()))
+              .register());
+    }
   }
 
   /**
@@ -112,7 +116,7 @@ public final class Transport implements AutoCloseable {
    */
   public void open(LongSupplier clusterId) {
     cluster = clusterId;
-    startAccepting.run();
+    startsOfAccepting.forEach(Runnable::run);
   }
 
   long cluster() {

@@ -243,6 +243,34 @@ class TransportTest {
   }
 
   @Test
+  void aFrozenPeerStillAcceptsADialAfterFourTimesAsManyAsOneQueueHolds() throws Exception {
+    Peer frozen = new Peer(freeAddress("127.0.0.1"), issue("one"), LANES, HANDSHAKES_MAX);
+    peers.add(frozen);
+    int port = HostAndPort.fromString(frozen.address()).getPort();
+    String places = Files.readAllLines(Path.of("/proc/sys/net/core/somaxconn")).getFirst();
+    for (int i = 0; i < 4 * Math.min(Integer.parseInt(places), 4096); i++) {
+      try (Socket dial = new Socket()) {
+        dial.setSoLinger(true, 0);
+        dial.connect(new InetSocketAddress("127.0.0.1", port), 10_000);
+      }
+    }
+    Peer late = start("one", freeAddress("127.0.0.1"));
+    late.send(frozen.address(), (byte) 1);
+    late.losses.take();
+
+    assertThat(late.transport.network().reaches(frozen.address())).isTrue();
+  }
+
+  @Test
+  void aSecondNodeCannotListenOnTheSameAddress() throws Exception {
+    Peer first = start("one", freeAddress("127.0.0.1"));
+
+    assertThatThrownBy(
+            () -> new Transport(first.address(), Certificates.load(issue("one")), first.loops))
+        .hasMessageContaining("cannot listen");
+  }
+
+  @Test
   @ExpectedToFail("nothing comes back from a peer whose queue is full, just as in a cut")
   void aFrozenPeerWhoseAcceptQueueOthersFilledBeforeTheFirstDialIsInReach() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
