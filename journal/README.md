@@ -162,6 +162,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [age-before-large-merge](bug-age-before-large-merge.md) | A read from before a large merge claimed to be the present |
 | [backup-makes-lost-stamp-trusted](bug-backup-makes-lost-stamp-trusted.md) | A backup makes a lost stamp trusted again |
 | [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
+| [branch-of-another-cluster](bug-branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](bug-busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [busy-record-stops-merge-and-check](bug-busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [cache-of-an-earlier-branch](bug-cache-of-an-earlier-branch.md) | A fork of the past could read the cache of an earlier branch |
@@ -171,6 +172,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [check-beside-deleted-fork](bug-check-beside-deleted-fork.md) | `check` failed when an old fork was deleted meanwhile |
 | [client-spends-the-callers-id](bug-client-spends-the-callers-id.md) | A client made the caller's own request id useless |
 | [cluster-is-its-own-predecessor](bug-cluster-is-its-own-predecessor.md) | A restore into the cluster that made the backup blocked its syncs and later restores |
+| [code-spelled-with-exponent](bug-code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
 | [cold-nodes-under-overload](bug-cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [commit-after-slow-reply](bug-commit-after-slow-reply.md) | A commit after a slow reply was refused, and a late one outlasted its timeout |
@@ -183,6 +185,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [ctrl-c-hangs-exit](bug-ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [damage-at-opening](bug-damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
 | [dead-node-delays-garbage](bug-dead-node-delays-garbage.md) | A dead node delays all later garbage by 24 hours |
+| [decimal-mark-of-another-file](bug-decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [deep-fork-chain](bug-deep-fork-chain.md) | A long chain of forks halted nodes |
 | [deep-request-halts-followers](bug-deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
 | [deleted-fork-of-earlier-sync](bug-deleted-fork-of-earlier-sync.md) | A deleted fork of an earlier sync came back unreadable |
@@ -193,6 +196,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [dry-run-beside-a-drain](bug-dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
 | [dry-run-lists-what-is-gone](bug-dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [edit-beside-a-drain-is-dropped](bug-edit-beside-a-drain-is-dropped.md) | An edit that undid part of a large merge was dropped by the next merge |
+| [encoding-garbles-utf8](bug-encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](bug-end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
@@ -211,6 +215,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [from-fork-point-drops-change](bug-from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [full-accept-queue](bug-full-accept-queue.md) | A full accept queue passed for a partition |
 | [full-backup-does-not-supersede-pattern](bug-full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
+| [gap-in-a-csv-list](bug-gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
 | [gzip-rest-dropped](bug-gzip-rest-dropped.md) | Rows after a gzip member were dropped |
 | [half-closed-probe-unanswered](bug-half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
 | [hand-made-link-with-key-0](bug-hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
@@ -240,6 +245,8 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [json-integers-become-text](bug-json-integers-become-text.md) | Integers in JSON and Parquet became text |
 | [junction-reach-takes-other-links](bug-junction-reach-takes-other-links.md) | A reach between junctions took another's link, and later removed it |
 | [junction-reach-with-new-key](bug-junction-reach-with-new-key.md) | A reach between junctions doubled its link when its key was corrected |
+| [junction-table-removes-hand-made-links](bug-junction-table-removes-hand-made-links.md) | `--replace-all` of reaches between junctions removed hand-made links |
+| [junction-takes-link-of-another-type](bug-junction-takes-link-of-another-type.md) | A reach without its link took a user's link of another type |
 | [kept-reads-outlive-revival](bug-kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
 | [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
 | [large-commit-holds-a-lane](bug-large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
@@ -253,6 +260,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [late-plan](bug-late-plan.md) | A late copy of a sync's plan brought back a forgotten partner |
 | [later-write-loses](bug-later-write-loses.md) | A write lost to one that was acknowledged before it began |
 | [limited-merge-removes-unselected-link](bug-limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
+| [links-saved-by-columns](bug-links-saved-by-columns.md) | Links that were saved by columns joined every source to every target |
 | [locale-digits](bug-locale-digits.md) | A locale with other digits lost the log at every restart |
 | [log-not-scrubbed](bug-log-not-scrubbed.md) | Nobody read the log until the next start |
 | [long-lists-exhaust-heap](bug-long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
@@ -274,6 +282,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [missing-locale-garbles-arguments](bug-missing-locale-garbles-arguments.md) | With a locale that the machine lacks, arguments were garbled |
 | [moved-during-refill](bug-moved-during-refill.md) | A cluster that was moved during a refill never started |
 | [moving-replica-vouches-for-deleted-branch](bug-moving-replica-vouches-for-deleted-branch.md) | A replica on the move vouched for a deleted branch |
+| [na-as-type-and-end](bug-na-as-type-and-end.md) | R's `NA` became a type and an entity |
 | [naive-pandas-timestamp](bug-naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [new-client-waits-for-frozen-node](bug-new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
 | [notes-dir-under-up](bug-notes-dir-under-up.md) | `up` could not put the notes on another volume |
@@ -284,11 +293,13 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [old-lists-and-tags](bug-old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
 | [old-pin-outlives-writers-syncs](bug-old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
 | [one-broken-link](bug-one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
+| [one-line-json-merges-rows](bug-one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
 | [open-transaction-at-deleted-tag](bug-open-transaction-at-deleted-tag.md) | Deleting a tag ended the transactions that were open at it |
 | [outcome-never-learned](bug-outcome-never-learned.md) | On a slow shard, a commit's outcome could never be learned |
 | [owner-lifts-protection](bug-owner-lifts-protection.md) | An owner could lift a protection that shut it out |
 | [parquet-empty-row-group](bug-parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-backup-vouches-for-other-names](bug-partial-backup-vouches-for-other-names.md) | A backup of one branch let a restored source replace other branches' mirrors |
+| [partial-river-file-removes-channels](bug-partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [partner-with-at-sign](bug-partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
 | [plain-backup-is-not-of-all](bug-plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
 | [probe-fails-on-a-slow-machine](bug-probe-fails-on-a-slow-machine.md) | `probe reservoir` failed on a slow machine |
@@ -305,6 +316,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [refill-beside-set-aside](bug-refill-beside-set-aside.md) | A node over half full cannot refill beside its set-aside data |
 | [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
 | [refusals-after-a-kill](bug-refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
+| [rename-hits-renamed-column](bug-rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
 | [repair-without-room](bug-repair-without-room.md) | A repair on a half-full disk never ended |
 | [replaced-mirror-loses-base](bug-replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
 | [replaced-mirror-loses-tags](bug-replaced-mirror-loses-tags.md) | A mirror that was replaced took the partner's tags with it |
@@ -350,6 +362,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [short-time-to-live](bug-short-time-to-live.md) | A pause during a fork shortened its time to live |
 | [skipped-split](bug-skipped-split.md) | A parent's snapshot erased the second copy of its child |
 | [slow-line-taken-for-lost-node](bug-slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
+| [sparse-json-field-in-another-case](bug-sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
 | [split-just-before-a-cut](bug-split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
 | [split-missed-by-revival](bug-split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
 | [staged-commit-in-part](bug-staged-commit-in-part.md) | A large delete or sweep was applied in part |
@@ -370,6 +383,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [table-crowds-itself-out](bug-table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
 | [table-of-absent-prop](bug-table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |
 | [table-written-back-retypes](bug-table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
+| [tag-taken-for-the-id](bug-tag-taken-for-the-id.md) | A field such as `gnis:id` replaced the id |
 | [tag-through-fork-of-mirror](bug-tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [time-of-a-revision](bug-time-of-a-revision.md) | A read at the time of a revision missed it |
 | [torture-disk-faults-alone](bug-torture-disk-faults-alone.md) | `torture` met disk faults one at a time |

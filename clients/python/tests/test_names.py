@@ -6,7 +6,7 @@ import pytest
 from cluster import Cluster
 from reading import props
 
-from branchgraph import Branch, Database, NotFound
+from branchgraph import Branch, Database, InvalidArgument, NotFound
 from branchgraph._nodes import Attempts
 
 
@@ -36,3 +36,16 @@ def test_a_name_in_doubt_is_looked_up_on_another_node(
 
     monkeypatch.setattr(Attempts, "ask", first_is_cut_off)
     assert db.branch(branch.name).parent == "main"
+
+
+def test_a_branch_of_another_cluster_is_refused(
+    cluster: Cluster, db: Database, branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with cluster.connect() as other:
+        same = other.branch(branch.name)
+        assert not list(branch.diff(same))
+
+        monkeypatch.setattr(other, "_cluster_id", "another")
+        for use in (branch.diff, branch.merge_into, lambda it: db.rows([it], ["root"])):
+            with pytest.raises(InvalidArgument, match="another cluster"):
+                use(same)

@@ -288,7 +288,8 @@ class Branch:
         return pb.Tag(branch=self._ref, name=text("a tag's name", name))
 
     def _other(self, branch: "Branch | str") -> "Branch":
-        return branch if isinstance(branch, Branch) else self._database.branch(branch)
+        database = self._database
+        return database._own(branch) if isinstance(branch, Branch) else database.branch(branch)
 
 
 def _iso_time(when: datetime) -> str:

@@ -219,6 +219,7 @@ public final class Branch {
 
   /** As the other, for some types or props. */
   public void diff(Branch other, Selection only, Consumer<DiffPage> pages) {
+    database.requireSameCluster(other.database);
     database.inspector().diff(latest(), other.latest(), only, pages);
   }
 
@@ -232,6 +233,7 @@ public final class Branch {
 
   /** With any of a request's options, such as {@code only} or {@code dry_run}. */
   public MergeResult mergeInto(Branch target, MergeRequest options) {
+    database.requireSameCluster(target.database);
     var request = options.toBuilder().setSource(ref());
     request.setRequestId(Database.newRequestId());
     return target.takeMerge(request.build(), progress -> {});

@@ -24,12 +24,14 @@ import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ChangeFields;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.pump.Inspector;
@@ -146,6 +148,18 @@ public final class Database implements AutoCloseable {
   /** Deletes a branch and frees its name. Its forks are unharmed. */
   public void deleteBranch(String name) {
     call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+  }
+
+  /** The ref of another cluster's branch would name one of this cluster's here. */
+  void requireSameCluster(Database other) {
+    if (!other.equals(this) && !other.clusterId().equals(clusterId())) {
+      throw new InvalidArgumentException(
+          "the branches are on two clusters; sync one of them, and use its mirror");
+    }
+  }
+
+  private String clusterId() {
+    return call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()).getClusterId();
   }
 
   /** Brings back the most recently deleted branch of this name, within retention. */

@@ -12,9 +12,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.pump.Remote;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +52,33 @@ class DoubtfulAnswersTest {
   void aNameInDoubtIsTakenOnlyIfNoNodeKnowsBetter() throws IOException {
     assertThat(lookUp(new Holders(1))).isEqualTo("present");
     assertThat(lookUp(new Holders(Integer.MAX_VALUE))).isEqualTo("former");
+  }
+
+  private static ScriptedNode nodeOf(String cluster) throws IOException {
+    return new ScriptedNode(
+        new Holders(0),
+        new ClusterGrpc.ClusterImplBase() {
+          @Override
+          public void getStatus(StatusQuery query, StreamObserver<ClusterStatus> reply) {
+            reply.onNext(ClusterStatus.newBuilder().setClusterId(cluster).build());
+            reply.onCompleted();
+          }
+        });
+  }
+
+  @Test
+  void aBranchOfAnotherClusterIsNotTakenForOneOfThis() throws IOException {
+    try (var one = nodeOf("home");
+        var other = nodeOf("partner");
+        var home = Database.connect(Config.of(List.of(one.address()), "t"));
+        var partner = Database.connect(Config.of(List.of(other.address()), "t"))) {
+      Branch ours = home.branch("main");
+      Branch theirs = partner.branch("main");
+
+      assertThatThrownBy(() -> ours.diff(theirs, page -> {})).hasMessageContaining("two clusters");
+      assertThatThrownBy(() -> ours.mergeInto(theirs, MergeRequest.getDefaultInstance()))
+          .hasMessageContaining("two clusters");
+    }
   }
 
   @Test

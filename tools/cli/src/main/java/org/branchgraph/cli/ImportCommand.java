@@ -118,13 +118,16 @@ final class ImportCommand extends BulkCommand {
           "The same, and the files are all there is of their types: also delete the entities and imported links of those types that they do not list.")
   private boolean replaceAll;
 
-  @Option(names = "--add", description = "The files add to an earlier import: keep its links.")
+  @Option(
+      names = "--add",
+      description =
+          "The files add to an earlier import: keep its links. A river's row still moves its own.")
   private boolean add;
 
   @Option(
       names = "--update",
       description =
-          "The files correct the props of the links that they list, and leave all others.")
+          "The files correct the props of the links that they list, and leave all others. A river's row still moves its own.")
   private boolean update;
 
   @Option(names = "--no-header", description = "The columns have no names, and are 1, 2, ...")

@@ -117,6 +117,20 @@ final class Column {
     return isEnd() || entity == Role.ID;
   }
 
+  /** Whether its cells are ids, ends, types or keys. */
+  boolean givesNames() {
+    return !isIgnored() && (!isProp() || isEnd() || link == Role.KEY);
+  }
+
+  /** Whether Neo4j would read a role in a title that may as well be a tag, such as gnis:id. */
+  boolean mayBeTag() {
+    Matcher typed = TYPED.matcher(title);
+    return !isProp()
+        && typed.matches()
+        && !typed.group("name").isEmpty()
+        && !typed.group("type").equals(typed.group("type").toUpperCase(Locale.ROOT));
+  }
+
   boolean isIgnored() {
     return entity == Role.NONE && link == Role.NONE;
   }

@@ -73,6 +73,10 @@ final class EntityPlanner {
   private final boolean hasLinkFiles;
   private final Map<String, Subject> batch = new LinkedHashMap<>();
   private final List<JunctionReach> junctionReaches = new ArrayList<>();
+
+  /** Links that go if their keys are ids of reaches, with the fate that they then have. */
+  private final Map<Link, Tag> ofUnknownReaches = new LinkedHashMap<>();
+
   private Map<String, Entity> stored = Map.of();
 
   EntityPlanner(Plan plan, Graph graph, Progress progress) {
@@ -160,6 +164,7 @@ final class EntityPlanner {
         link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
     batch.values().forEach(this::settleRivers);
     settleJunctionReaches();
+    settleUnknownReaches();
     progress.add(batch.size());
     batch.clear();
   }
@@ -291,7 +296,7 @@ final class EntityPlanner {
       subject.hasUnownedLinks = true;
     }
     if (end == Role.TARGET) {
-      pass(link, rivers.isEmpty() ? Tag.STAYS : fateOfDescribed(link));
+      passIfImported(link, rivers.isEmpty() ? Tag.STAYS : fateOfDescribed(link));
       return;
     }
     boolean described = subject.hasAllLinksListed || options.existing == Existing.REPLACE_ALL;
@@ -299,7 +304,28 @@ final class EntityPlanner {
     if (fate == Tag.GOES && subject.rows.isEmpty() && options.existing == Existing.REPLACE) {
       fate = Tag.UNLISTED;
     }
-    pass(link, fate);
+    passIfImported(link, fate);
+  }
+
+  private void passIfImported(Link link, Tag fate) {
+    if ((fate == Tag.GOES || fate == Tag.UNLISTED) && staging.needsReach(link)) {
+      ofUnknownReaches.put(link, fate);
+    } else {
+      pass(link, fate);
+    }
+  }
+
+  private void settleUnknownReaches() {
+    for (List<Link> links : Iterables.partition(ofUnknownReaches.keySet(), BATCH_IDS)) {
+      List<String> keys = links.stream().map(Link::key).filter(Names::isValid).distinct().toList();
+      Set<String> reaches = graph.entities(keys).keySet();
+      for (Link link : links) {
+        pass(
+            link,
+            reaches.contains(link.key()) ? requireNonNull(ofUnknownReaches.get(link)) : Tag.STAYS);
+      }
+    }
+    ofUnknownReaches.clear();
   }
 
   private Tag fateOfDescribed(Link link) {

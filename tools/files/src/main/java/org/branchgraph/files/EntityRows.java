@@ -41,14 +41,17 @@ final class EntityRows {
       return firstInFile;
     }
     var folded = new EntityRows(staging);
+    int file = -1;
     for (Fact row : rows) {
       Entity entity = row.entity();
-      if (row.file() != first.file()) {
+      boolean repeats = row.file() == file;
+      if (!repeats) {
+        file = row.file();
         first = row;
         firstInFile = entity;
       }
       try {
-        folded.add(row, entity, first, firstInFile);
+        folded.add(row, entity, repeats, first, firstInFile);
       } catch (BadValue e) {
         refusals.offer(row, e.cause());
       }
@@ -58,10 +61,9 @@ final class EntityRows {
         first.name(), folded.type, new LinkedHashMap<>(props), folded.content, folded.kept);
   }
 
-  private void add(Fact row, Entity entity, Fact first, Entity firstInFile) {
+  private void add(Fact row, Entity entity, boolean repeats, Fact first, Entity firstInFile) {
     Sheet sheet = staging.sheet(row);
     String farEnd = sheet.farEnd();
-    boolean repeats = row.line() != first.line();
     boolean continues = repeats && sheet.spansRows;
     if (repeats && !continues && !without(entity, farEnd).equals(without(firstInFile, farEnd))) {
       throw new BadValue(

@@ -73,8 +73,11 @@ record Fact(
     EDITS
   }
 
+  /** The rows of a JSON array may all be on one line. */
   static final Comparator<Fact> IN_FILE_ORDER =
-      Comparator.comparingInt(Fact::file).thenComparingLong(Fact::line);
+      Comparator.comparingInt(Fact::file)
+          .thenComparingLong(Fact::line)
+          .thenComparingLong(Fact::number);
 
   private static final int ROW_BYTES_MAX = 64 << 20;
   private static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,11 +33,19 @@ final class Header {
   /** The cells of the last columns, which a part has in the names of its folders. */
   private final List<String> constants = new ArrayList<>();
 
+  /** The indexes of the columns that an option leaves out. */
+  private final Set<Integer> ignored = new HashSet<>();
+
   private final List<String> notes = new ArrayList<>();
   private final boolean vendor;
 
-  private Header(List<String> written, InputFile file) {
+  /** Whether other rows of the file have a column with exactly this title. */
+  private final Predicate<String> isElsewhere;
+
+  private Header(
+      List<String> written, InputFile file, boolean delimited, Predicate<String> isElsewhere) {
     this.file = file;
+    this.isElsewhere = isElsewhere;
     this.options = file.options();
     this.written = options.columns.isEmpty() || options.header ? written : options.columns;
     if (this.written.size() != written.size()) {
@@ -50,11 +60,46 @@ final class Header {
         constants.add(file.partition().get(title));
       }
     }
-    for (var rename : options.renames.entrySet()) {
-      Column renamed = Column.parse(rename.getValue(), file.kind());
-      find(rename.getKey()).ifPresent(old -> columns.set(columns.indexOf(old), renamed));
+    renameAndIgnore();
+    if (hasPlainIds()) {
+      keepWhole(delimited ? Column::mayBeTag : column -> column.title.indexOf(':') > 0);
     }
     this.vendor = has(Role.ID) || has(Role.SOURCE) || has(Role.KEY);
+  }
+
+  /** Each of these options means a column as the file has it, whatever the others do. */
+  private void renameAndIgnore() {
+    Map<Integer, Column> renamed = new HashMap<>();
+    options.renames.forEach(
+        (old, title) ->
+            find(old)
+                .ifPresent(
+                    at -> renamed.put(columns.indexOf(at), Column.parse(title, file.kind()))));
+    List<String> unknown = new ArrayList<>();
+    for (String name : options.ignoredColumns) {
+      find(name).ifPresentOrElse(at -> ignored.add(columns.indexOf(at)), () -> unknown.add(name));
+    }
+    renamed.forEach(columns::set);
+    all(unknown).forEach(column -> ignored.add(columns.indexOf(column)));
+  }
+
+  /** Takes these titles for names, and not for Neo4j's notation. */
+  private void keepWhole(Predicate<Column> isName) {
+    for (int i = 0; i < written.size(); i++) {
+      if (columns.get(i).title.equals(written.get(i)) && isName.test(columns.get(i))) {
+        columns.set(i, new Column(written.get(i), file.kind()));
+      }
+    }
+  }
+
+  /** Whether it needs no title in Neo4j's notation for its ids. */
+  private boolean hasPlainIds() {
+    Predicate<Column> plain = column -> column.isProp() && column.title.equals(column.name);
+    return (file.kind().hasEntities()
+            ? locatePlain(options.idColumn, "id")
+            : locatePlain(options.sourceColumn, "source", "from"))
+        .filter(plain)
+        .isPresent();
   }
 
   /**
@@ -63,14 +108,18 @@ final class Header {
    * @throws BadValue if the columns that the kind of file needs are not there
    */
   static Header parse(List<String> titles, InputFile file) {
-    var header = new Header(titles, file);
-    header.assignRoles();
-    return header;
+    return new Header(titles, file, true, _ -> false).withRoles();
+  }
+
+  /** The same for a format with types of its own, in which other rows may have other columns. */
+  static Header parseTyped(List<String> titles, InputFile file, Predicate<String> isElsewhere) {
+    return new Header(titles, file, false, isElsewhere).withRoles();
   }
 
   /** The name of a link's end if the titles have only the other end, or else null. */
-  static @Nullable String lackingEnd(List<String> titles, InputFile file) {
-    var header = new Header(titles, file);
+  static @Nullable String lackingEnd(
+      List<String> titles, InputFile file, Predicate<String> isElsewhere) {
+    var header = new Header(titles, file, false, isElsewhere);
     if (header.source().isEmpty() == header.target().isEmpty()) {
       return null;
     }
@@ -201,8 +250,8 @@ final class Header {
     return this;
   }
 
-  private void assignRoles() {
-    all(options.ignoredColumns).forEach(Column::ignore);
+  private Header withRoles() {
+    ignored.forEach(index -> columns.get(index).ignore());
     all(options.textColumns).forEach(column -> column.type = CellType.TEXT);
     all(options.numberColumns).forEach(column -> column.numeric = true);
     if (file.kind().hasEntities()) {
@@ -228,6 +277,7 @@ final class Header {
       }
       all(options.linkColumns).filter(Column::isProp).forEach(at -> at.giveToLink(Role.PROP));
     }
+    return this;
   }
 
   private Optional<Column> source() {
@@ -256,12 +306,13 @@ final class Header {
 
   /** In a file of Neo4j's or Neptune's, a column called "type" or "key" is just a prop. */
   private Optional<Column> locate(@Nullable String chosen, String... usualNames) {
+    return chosen == null && vendor ? Optional.empty() : locatePlain(chosen, usualNames);
+  }
+
+  private Optional<Column> locatePlain(@Nullable String chosen, String... usualNames) {
     return chosen != null
         ? find(chosen)
-        : Arrays.stream(usualNames)
-            .filter(_ -> !vendor)
-            .flatMap(name -> named(name).stream())
-            .findFirst();
+        : Arrays.stream(usualNames).flatMap(name -> named(name).stream()).findFirst();
   }
 
   private Stream<Column> all(List<String> names) {
@@ -284,7 +335,10 @@ final class Header {
             at ->
                 name.equalsIgnoreCase(at.title)
                     || (!name.isEmpty() && name.equalsIgnoreCase(at.name)))
-        .min(Comparator.comparing(column -> !name.equals(column.title)));
+        .filter(at -> name.equals(at.title) || !isElsewhere.test(name))
+        .min(
+            Comparator.<Column, Boolean>comparing(column -> !name.equals(column.title))
+                .thenComparing(column -> ignored.contains(columns.indexOf(column))));
   }
 
   private boolean has(Role role) {

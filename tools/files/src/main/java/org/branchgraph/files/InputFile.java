@@ -1,5 +1,8 @@
 package org.branchgraph.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.CharSource;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -7,10 +10,11 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PushbackReader;
 import java.io.Reader;
+import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +30,7 @@ import java.util.regex.Pattern;
  */
 record InputFile(
     Path path,
+    Charset encoding,
     Kind kind,
     boolean isPart,
     Map<String, String> partition,
@@ -35,6 +40,7 @@ record InputFile(
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
   private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
   private static final String PARQUET = "PAR1";
+  private static final String UTF8_MARK = "\357\273\277";
   static final int BYTE_ORDER_MARK = 0xFEFF;
 
   /**
@@ -55,6 +61,7 @@ record InputFile(
               part.toRealPath(),
               new InputFile(
                   part,
+                  options.encoding,
                   same == null || same.kind == kind ? kind : Kind.BOTH,
                   isPart,
                   isPart || startsWith(part, PARQUET) ? Partition.cells(part) : Map.of(),
@@ -64,7 +71,26 @@ record InputFile(
         }
       }
     }
-    return List.copyOf(files.values());
+    List<InputFile> all = List.copyOf(files.values());
+    return options.encoding.equals(UTF_8) ? all : withUtf8Apart(all);
+  }
+
+  /** The option is not meant for a file with UTF-8's mark, nor for JSON beside a table of text. */
+  private static List<InputFile> withUtf8Apart(List<InputFile> files) throws IOException {
+    boolean anyDelimited = false;
+    for (InputFile file : files) {
+      anyDelimited |= !startsWith(file.path, PARQUET) && !file.isJson();
+    }
+    List<InputFile> read = new ArrayList<>();
+    for (InputFile file : files) {
+      boolean marked = file.in(ISO_8859_1).beginning(UTF8_MARK.length()).equals(UTF8_MARK);
+      read.add(marked || (anyDelimited && file.in(UTF_8).beginsAsJson()) ? file.in(UTF_8) : file);
+    }
+    return read;
+  }
+
+  private InputFile in(Charset other) {
+    return new InputFile(path, other, kind, isPart, partition, options, nulls, unseenColumns);
   }
 
   /** Looks the file over. */
@@ -73,13 +99,20 @@ record InputFile(
       return new ParquetFile(this);
     } else if (startsWith(path, "PK\3\4")) {
       throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
-    } else if (JSON_NAME.matcher(path.toString()).find()
-        || JSON_START.matcher(beginning(200)).lookingAt()) {
+    } else if (isJson()) {
       return new JsonLinesFile(this);
     } else if (beginning(1 << 16).isBlank()) {
       return (rows, notes) -> notes.accept("it is empty");
     }
     return new DelimitedFile(this);
+  }
+
+  private boolean isJson() throws IOException {
+    return JSON_NAME.matcher(path.toString()).find() || beginsAsJson();
+  }
+
+  private boolean beginsAsJson() throws IOException {
+    return JSON_START.matcher(beginning(200)).lookingAt();
   }
 
   /** Bytes that are no text become a lone surrogate, so that the error can name the very line. */
@@ -88,8 +121,7 @@ record InputFile(
       @Override
       public Reader openStream() throws IOException {
         var decoder =
-            options
-                .encoding
+            encoding
                 .newDecoder()
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
@@ -127,7 +159,7 @@ record InputFile(
 
   private static boolean startsWith(Path path, String magic) throws IOException {
     try (InputStream in = Files.newInputStream(path)) {
-      return new String(in.readNBytes(magic.length()), StandardCharsets.ISO_8859_1).equals(magic);
+      return new String(in.readNBytes(magic.length()), ISO_8859_1).equals(magic);
     }
   }
 }

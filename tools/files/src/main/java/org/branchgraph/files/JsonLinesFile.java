@@ -8,9 +8,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,8 @@ final class JsonLinesFile implements Table {
   /** Each row has its own keys, but most files have few sets of them. */
   private final Map<List<String>, Header> headers = new HashMap<>();
 
+  private final Set<String> allFields = new HashSet<>();
+
   // Most writers leave out what is null, such as an outlet's target. But some row has to have it.
   private @Nullable String lackingEnd;
   private boolean sawEnds;
@@ -37,6 +43,27 @@ final class JsonLinesFile implements Table {
 
   @Override
   public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
+    readObjects((line, object) -> rows.accept(row(line, object)));
+    if (lackingEnd != null && !sawEnds && !file.isPart()) {
+      throw file.error(
+          1,
+          "no row has %s; check --source-column and --target-column".formatted(quote(lackingEnd)));
+    }
+  }
+
+  /** It takes a reading of its own, and is asked only about a field that differs in its case. */
+  private boolean hasField(String name) {
+    if (allFields.isEmpty()) {
+      try {
+        readObjects((_, object) -> allFields.addAll(new Trees.Fields(object, file).names));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return allFields.contains(name);
+  }
+
+  private void readObjects(BiConsumer<Long, Map<?, ?>> objects) throws IOException {
     long line = 1;
     try (JsonParser json = JsonValues.JSON.createParser(file.text().openStream())) {
       for (JsonToken token; (token = json.nextToken()) != null; line = 0) {
@@ -45,7 +72,7 @@ final class JsonLinesFile implements Table {
         boolean outer =
             token == JsonToken.START_ARRAY && json.getParsingContext().getNestingDepth() == 1;
         if (token == JsonToken.START_OBJECT) {
-          rows.accept(row(line, JsonValues.readObject(json, "props")));
+          objects.accept(line, JsonValues.readObject(json, "props"));
         } else if (!outer && token != JsonToken.END_ARRAY) {
           throw new BadValue("%s is no object; write one {...} to a line", quote(json.getText()));
         }
@@ -56,11 +83,6 @@ final class JsonLinesFile implements Table {
       throw file.error(
           line > 0 || e.getLocation() == null ? line : e.getLocation().getLineNr(),
           "this is not valid JSON: " + e.getOriginalMessage());
-    }
-    if (lackingEnd != null && !sawEnds && !file.isPart()) {
-      throw file.error(
-          1,
-          "no row has %s; check --source-column and --target-column".formatted(quote(lackingEnd)));
     }
   }
 
@@ -96,10 +118,13 @@ final class JsonLinesFile implements Table {
     boolean mayLack =
         file.kind() == Kind.BOTH
             || (file.kind() == Kind.LINKS && file.options().targetColumn != null);
-    String lacking = mayLack ? Header.lackingEnd(names, file) : null;
+    String lacking = mayLack ? Header.lackingEnd(names, file, this::hasField) : null;
     sawEnds |= lacking == null;
     lackingEnd = lacking == null ? lackingEnd : lacking;
-    return Header.parse(Stream.concat(names.stream(), Stream.ofNullable(lacking)).toList(), file)
+    return Header.parseTyped(
+            Stream.concat(names.stream(), Stream.ofNullable(lacking)).toList(),
+            file,
+            this::hasField)
         .distinct();
   }
 }

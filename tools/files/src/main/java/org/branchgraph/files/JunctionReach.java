@@ -140,11 +140,12 @@ final class JunctionReach {
     boolean keyUnknown =
         sheet.linkColumns.containsKey(Role.KEY)
             && !reach.props().containsKey(sheet.propNaming(Role.KEY));
+    boolean mayHaveIt = keyUnknown && (staging.linkTypes.contains(link.type()) || isLeft(link));
     if (!staging.hasMadeKey(link)) {
-      return keyUnknown;
+      return mayHaveIt;
     }
     return staging.copiedId(link, sheet) == null
-        && (keyUnknown
+        && (mayHaveIt
             || isLeft(link)
             || link.props().values().stream().anyMatch(at -> names(at, reach.id())));
   }

@@ -147,7 +147,7 @@ final class ParquetFile implements Table {
         && Iterables.getFirst(indexes, null) instanceof Map<?, ?> index) {
       addRange(index, titles, parquet.getFileMetaData().numRows());
     }
-    Header header = Header.parse(titles, file);
+    Header header = Header.parseTyped(titles, file, _ -> false);
     if (root.children().stream().anyMatch(ParquetFile::holdsRowNumbers)) {
       header.leaveOutRowNumbers(titles.indexOf(PANDAS_INDEX));
     }

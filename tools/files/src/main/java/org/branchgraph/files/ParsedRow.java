@@ -52,6 +52,11 @@ final class ParsedRow {
         read(cell, cell.value());
       }
     }
+    if (row.cells.stream().filter(at -> at.column().isEnd() && at.value() instanceof List).count()
+        > 1) {
+      throw new BadValue(
+          "both ends are lists; write the table by rows, with one {...} for each link");
+    }
   }
 
   /** The spellings that the row's ids may have on the branch, where there is more than one. */
@@ -87,7 +92,7 @@ final class ParsedRow {
     if (column.isProp() && !nulls.isProp(value)) {
       setProp(column, prop(cell, value));
     }
-    if (value instanceof Double real && real.isNaN()) {
+    if ((value instanceof Double real && real.isNaN()) || sheet.isGapAmongNames(cell)) {
       return;
     }
     switch (column.entity) {
@@ -170,8 +175,15 @@ final class ParsedRow {
   }
 
   private List<Object> list(CellType declared, String cell) {
-    return Arrays.stream(LIST_SEPARATOR.split(cell))
-        .filter(item -> declared == CellType.TEXT || !item.isBlank())
+    boolean text = declared == CellType.TEXT;
+    if (!text && cell.isBlank()) {
+      return List.of();
+    }
+    String[] items = LIST_SEPARATOR.split(text ? cell : cell.strip());
+    if (!text && Arrays.stream(items).anyMatch(String::isBlank)) {
+      throw new BadValue("the list %s has a gap; fill it, or pass --ignore-column", quote(cell));
+    }
+    return Arrays.stream(items)
         .map(item -> declared.parse(item.replace("\\;", ";"), options.decimalMark))
         .toList();
   }

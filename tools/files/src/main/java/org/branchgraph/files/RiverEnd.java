@@ -40,6 +40,9 @@ final class RiverEnd {
   /** By far end, the stored links that the earlier rows may have made. */
   private final Map<String, Set<Link>> candidates = new HashMap<>();
 
+  /** How many links it has passed on as its own. */
+  private int passed;
+
   RiverEnd(Plan plan, Sheet sheet, Entity stored, Role end) {
     this.plan = plan;
     this.staging = plan.staging;
@@ -118,13 +121,28 @@ final class RiverEnd {
               others.add(link);
             } else if (certain || existing.replaces()) {
               // Beside a row of another type, it is changed into that row's link.
-              staging.passOwn(link, row, stands || listed.isEmpty() ? link : listed.getFirst());
+              passOwn(link, row, stands || listed.isEmpty() ? link : listed.getFirst());
             } else {
               staging.byEnds.add(Fact.of(link, Tag.AMBIGUOUS, row.file(), row.line(), -1));
             }
           }
         });
+    boolean mayBePartial = existing == Existing.UPDATE || existing == Existing.ADD;
+    long farEnds = rows.stream().map(this::farEnd).distinct().count();
+    boolean fewer = passed > rows.size() || (passed > 0 && farEnds < candidates.size());
+    if (mayBePartial && !rows.isEmpty() && fewer) {
+      plan.refusals.offer(
+          row,
+          ("the reach %s has fewer rows than it has channels; give it a row for each, or import its"
+                  + " rows without --update and --add to remove the other channels")
+              .formatted(quote(reach.id())));
+    }
     return others;
+  }
+
+  private void passOwn(Link link, Fact row, Link beside) {
+    passed++;
+    staging.passOwn(link, row, beside);
   }
 
   /** Whether a number in the prop stands for another far end too, as 2.1 does for 2.10. */
@@ -205,7 +223,7 @@ final class RiverEnd {
             sheet.entities.covers(name) && (all || value.equals(reach.props().get(name)))
                 ? null
                 : value);
-    staging.passOwn(Edits.with(link, link.key(), props), row, link);
+    passOwn(Edits.with(link, link.key(), props), row, link);
     return true;
   }
 

@@ -73,6 +73,11 @@ final class Sheet {
 
   boolean hasQuotes;
   private boolean hasKeys;
+
+  // Of the cells that are ids, ends, types or keys.
+  private boolean hasQuotedNames;
+  private boolean hasBareWords;
+
   long firstLine;
 
   Sheet(InputFile file, Progress progress) throws IOException {
@@ -158,7 +163,16 @@ final class Sheet {
   }
 
   boolean givesKeys() {
-    return hasKeys || (!linkColumns.isEmpty() && joinsOthers());
+    return hasKeys || takesIdsForKeys();
+  }
+
+  boolean takesIdsForKeys() {
+    return !hasKeys && !linkColumns.isEmpty() && joinsOthers();
+  }
+
+  /** R puts all text in quotes, and a missing value in none. */
+  boolean isGapAmongNames(Cell cell) {
+    return hasQuotedNames && !hasBareWords && cell.form() == Form.BARE && "NA".equals(cell.value());
   }
 
   /** Earlier releases copied a river table's columns onto its links. */
@@ -182,6 +196,11 @@ final class Sheet {
     hasQuotes |= cell.form() == Form.QUOTED;
     if (column.isProp()) {
       surveyProp(cell, line);
+    }
+    if (column.givesNames() && text != null) {
+      hasQuotedNames |= cell.form() == Form.QUOTED;
+      hasBareWords =
+          hasBareWords || (cell.form() == Form.BARE && Numerals.shape(text) == Numerals.Shape.TEXT);
     }
     if (noteRole(column)) {
       sample(links, column.link, cell);

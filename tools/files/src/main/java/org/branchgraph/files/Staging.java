@@ -49,6 +49,9 @@ final class Staging {
   /** The types of the links of the files that have no keys. */
   private final Set<String> keylessTypes = ConcurrentHashMap.newKeySet();
 
+  /** Those of the files that have a column of keys. */
+  private final Set<String> keyedTypes = ConcurrentHashMap.newKeySet();
+
   private final Graph graph;
   private final Progress progress;
 
@@ -110,6 +113,11 @@ final class Staging {
   boolean isImported(Link link) {
     boolean keyed = linkTypes.contains(link.type()) && !keylessTypes.contains(link.type());
     return !LinkKeys.attaches(link) && (keyed || hasMadeKey(link));
+  }
+
+  /** Whether a link that may be imported is so only if its key is the id of a reach. */
+  boolean needsReach(Link link) {
+    return !keyedTypes.contains(link.type()) && !hasMadeKey(link);
   }
 
   /** By its type. The first release gave a river's link the type of its reach. */
@@ -189,6 +197,8 @@ final class Staging {
     linkTypes.add(type);
     if (!sheet.givesKeys()) {
       keylessTypes.add(type);
+    } else if (!sheet.takesIdsForKeys()) {
+      keyedTypes.add(type);
     }
   }
 

@@ -169,6 +169,14 @@ final class Survey {
         held.isText() ? Held.UNKNOWN : held);
   }
 
+  /** A doubtful cell must read the same by its own file's clues as by those of all the files. */
+  void requireSameMark(Clues file, Reading reading) {
+    Shape[] doubtful = {Shape.POINT_OR_THOUSANDS, Shape.COMMA_OR_THOUSANDS};
+    if (reading.type() != CellType.TEXT && saw(doubtful) && mark(file) != reading.mark()) {
+      throw error(seen(doubtful), "has another decimal mark than other files; import them apart");
+    }
+  }
+
   /** Which gaps the column has if it is text, or null if it is not. */
   private @Nullable Gaps gapsIfText(Clues table, Held held) {
     if (saw(Shape.TEXT)) {

@@ -88,7 +88,14 @@ final class Trees {
           case ByteString bytes when text -> scalar(text(bytes), column);
           default -> tree;
         };
-    return column.type == CellType.TEXT && column.isProp() ? value.toString() : value;
+    return column.type == CellType.TEXT && column.isProp() ? spelled(value) : value;
+  }
+
+  /** Data frames turn a column of integers into doubles once it has a gap. */
+  private static String spelled(Object value) {
+    return value instanceof Double real && Math.abs(real) < Numerals.EXACT_IN_A_DOUBLE
+        ? BigDecimal.valueOf(real).stripTrailingZeros().toPlainString()
+        : value.toString();
   }
 
   private static Object number(BigDecimal decimal, boolean text, boolean mayRound) {

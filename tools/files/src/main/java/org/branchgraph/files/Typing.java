@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.Graph.ROOT;
 
 import com.google.common.collect.Iterables;
@@ -139,7 +140,11 @@ final class Typing {
     surveys.replaceAll((name, own) -> own.isAllNumerals() ? shared.getOrDefault(name, own) : own);
     for (Sheet part : parts) {
       List<Survey> numeric =
-          Stream.of(surveys, part.entities.surveys, part.links.surveys)
+          Stream.concat(
+                  parts.stream()
+                      .filter(each -> each.table.hasSemicolons() == part.table.hasSemicolons())
+                      .map(each -> side.apply(each).surveys),
+                  Stream.of(part.entities.surveys, part.links.surveys))
               .flatMap(all -> all.values().stream())
               .filter(survey -> !survey.saw(Shape.TEXT))
               .toList();
@@ -154,7 +159,7 @@ final class Typing {
       surveys.forEach(
           (name, survey) -> {
             Reading reading = survey.reading(clues, held.getOrDefault(name, Held.UNKNOWN));
-
+            requireNonNull(own.surveys.get(name)).requireSameMark(clues, reading);
             own.readings.put(name, reading);
             survey.explain(reading, progress::note);
           });

@@ -28,6 +28,41 @@ class DoubtfulLinksTest extends RiverTables {
     assertThat(links()).isSubsetOf("a link b 0").hasSize(table.contains("b") ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"UPDATE,b", "ADD,d"})
+  void aFileOfOnlySomeRowsRemovesNoChannel(Existing existing, String far) throws IOException {
+    options.linkColumns = List.of("share");
+    river("id,to,share\na,b,1\na,c,2\n");
+    options.existing = existing;
+
+    assertThatThrownBy(() -> river("id,to,share\na," + far + ",3\n"))
+        .hasMessageContainingAll("line 2", "fewer rows than");
+  }
+
+  @Test
+  void aReachWithoutItsLinkTakesNoneOfAnotherType() throws IOException {
+    options.sourceColumn = "from";
+    options.linkTypeColumn = "kind";
+    graph.put("r", "", Map.of("from", "a", "to", "b"));
+    link("a", "monitors", "b", "by hand");
+    options.existing = Existing.REPLACE;
+    river("id,from,to,kind,key\nr,a,b,flows,k\n");
+
+    assertThat(links()).containsExactly("a flows b k", "a monitors b by hand");
+  }
+
+  @Test
+  void replacingAllReachesLeavesALinkThatBearsNoReachsId() throws IOException {
+    options.sourceColumn = "from";
+    options.type = "Reach";
+    river("id,from,to\nr,a,b\ns,b,c\n");
+    link("a", "link", "d", "by hand");
+    options.existing = Existing.REPLACE_ALL;
+    river("id,from,to\nr,a,b\n");
+
+    assertThat(links()).containsExactly("a link b r", "a link d by hand");
+  }
+
   @Test
   void aKeyedReachThatBecomesAnOutletIsKnownByItsKey() throws IOException {
     river("id,to,key\na,b,k\n");

@@ -1,0 +1,13 @@
+# A gap in a list of numbers shifted the series
+
+**Found by** a model, testing independently, on b2a09857.
+
+**How it showed.** `1.5;;3.5` under `monthly:double[]` gave two values.
+
+**Cause.** Blank items were dropped.
+
+**Fix.** A blank item before another is refused, as null in a JSON list is.
+
+**Cost.** None.
+
+**Test.** `MeantColumnsTest.aGapInAListOfNumbersIsRefused`.

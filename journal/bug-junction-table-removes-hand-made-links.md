@@ -1,0 +1,13 @@
+# `--replace-all` of reaches between junctions removed hand-made links
+
+**Found by** a model, testing independently, on b2a09857.
+
+**How it showed.** A link of the table's type, made with `link`, was removed, though the table has no `key` column.
+
+**Cause.** Such a table gives its links the ids of their reaches as keys. It so counted as keyed, and then any key passes for imported.
+
+**Fix.** Such a link goes only if its key is the id of an entity on the branch.
+
+**Cost.** One more look-up for each link of such a table, when it replaces. The link of a reach that a user has deleted now stays.
+
+**Test.** `DoubtfulLinksTest.replacingAllReachesLeavesALinkThatBearsNoReachsId`.

@@ -1,0 +1,153 @@
+package org.branchgraph.files;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.files.ImportOptions.DecimalMark;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An option or a name means the column that its writer meant, and a cell the value. */
+class MeantColumnsTest extends RiverTables {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,type,gnis:id,flow\nx,Dam,777,3.5\n",
+        "{\"id\":\"x\",\"type\":\"Dam\",\"gnis:id\":777,\"flow\":3.5}\n"
+      })
+  void aTagThatEndsInIdIsAPropBesideAColumnOfIds(String table) throws IOException {
+    entities(table);
+
+    assertThat(graph.entities.get("x").type()).isEqualTo("Dam");
+    assertThat(graph.props("x")).isEqualTo(Map.of("gnis:id", 777L, "flow", 3.5));
+  }
+
+  @Test
+  void aJsonFieldKeepsItsWholeName() throws IOException {
+    entities("{\"id\":\"x\",\"survey:date\":\"2020\",\"osm:ID\":7}\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("survey:date", "2020", "osm:ID", 7L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dam:id,km\nx,2\n", "dam:ID,id\nx,2\n"})
+  void neo4jsColumnOfIdsStillGivesTheIds(String table) throws IOException {
+    entities(table);
+
+    assertThat(graph.props("x")).containsEntry("dam", "x");
+  }
+
+  @Test
+  void aTagThatEndsInIdIsNoKeyOfALink() throws IOException {
+    options.links = files("source,target,osm:id\na,b,7\n");
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(graph.shownLinks()).containsExactly("a>b:0{osm:id=7}");
+  }
+
+  @Test
+  void twoColumnsSwapTheirNames() throws IOException {
+    options.renames = Map.of("east", "north", "north", "east");
+    entities("id,east,north\nx,1,2\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("north", 1L, "east", 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,corrected,flow\nx,1,99\n", "id,flow,corrected\nx,99,1\n"})
+  void aColumnTakesTheNameOfOneThatIsLeftOut(String table) throws IOException {
+    options.renames = Map.of("corrected", "flow");
+    options.ignoredColumns = List.of("flow");
+    options.textColumns = List.of("flow");
+    entities(table);
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("flow", "1"));
+  }
+
+  @Test
+  void aFieldThatARowLeavesOutIsNotTakenForOneInAnotherCase() throws IOException {
+    options.ignoredColumns = List.of("q", "name");
+    entities("{\"id\":\"x\",\"Q\":1,\"Name\":\"Aare\"}\n{\"id\":\"y\",\"Q\":2,\"q\":3}\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("Q", 1L));
+    assertThat(graph.props("y")).isEqualTo(Map.of("Q", 2L));
+  }
+
+  @Test
+  void twoRowsForOneIdAreRefusedOnOneLineToo() {
+    assertThatThrownBy(() -> entities("[{\"id\":\"x\",\"km\":1},{\"id\":\"x\",\"km\":2}]"))
+        .hasMessageContaining("has other values");
+  }
+
+  @Test
+  void aTableOfLinksThatWasSavedByColumnsIsRefused() throws IOException {
+    options.links = files("{\"source\":[\"a\",\"b\"],\"target\":[\"b\",\"c\"]}");
+
+    assertThatThrownBy(() -> graph.load(options, Long.MAX_VALUE))
+        .hasMessageContaining("both ends are lists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,area\nx,12.5\n", "id;area;km\nx;12.5;3\n"})
+  void anotherFileDoesNotSettleADoubtfulDecimalMark(String other) {
+    String doubtful = "id;area;km\ny;1.240;3,5\n";
+    assertThatThrownBy(() -> entities(other, doubtful)).hasMessageContaining("1.240");
+    options.decimalMark = DecimalMark.COMMA;
+    assertThatThrownBy(() -> entities(other, doubtful)).hasMessageContaining("1.240");
+  }
+
+  @Test
+  void aPartSettlesTheDecimalMarkOfAnother() throws IOException {
+    entities("id;area\nx;12.5\n", "id;area\ny;1.240\n");
+
+    assertThat(graph.props("y")).isEqualTo(Map.of("area", 1.24));
+  }
+
+  @Test
+  void codesThatADataFrameMadeDoublesGetTheirDigits() throws IOException {
+    options.textColumns = List.of("a", "b", "c");
+    entities("{\"id\":\"x\",\"a\":12345678.0,\"b\":8158000.0,\"c\":0.0005}\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("a", "12345678", "b", "8158000", "c", "0.0005"));
+  }
+
+  @Test
+  void aGapInAListOfNumbersIsRefused() throws IOException {
+    entities("id,monthly:double[]\nx,\"1.5; 3.5; \"\n");
+    assertThat(graph.props("x")).isEqualTo(Map.of("monthly", List.of(1.5, 3.5)));
+    assertThatThrownBy(() -> entities("id,monthly:double[]\nx,1.5;;3.5\n"))
+        .hasMessageContainingAll("line 2", "monthly", "gap");
+  }
+
+  @Test
+  void theUnquotedGapOfRIsNoTypeAndNoEnd() throws IOException {
+    options.type = "Reach";
+    river("\"id\",\"type\",\"to\"\n\"x\",\"Dam\",\"NA\"\n\"NA\",NA,NA\n");
+
+    assertThat(links()).containsExactly("x link NA 0");
+    assertThat(graph.entities.get("NA").type()).isEqualTo("Reach");
+  }
+
+  @Test
+  void anEncodingForOneFileLeavesMarkedUtf8AndJsonAlone() throws IOException {
+    options.encoding = ISO_8859_1;
+    List<Path> files = files("", "\uFEFFid,km\nMühle,1\n", "{\"id\":\"Brücke\"}\n");
+    Files.writeString(files.getFirst(), "id\nSchütz\n", ISO_8859_1);
+    options.entities = files;
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(graph.entities).containsKeys("Mühle", "Brücke", "Schütz");
+  }
+
+  private void entities(String... tables) throws IOException {
+    options.entities = files(tables);
+    graph.load(options, Long.MAX_VALUE);
+  }
+}
