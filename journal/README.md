@@ -248,6 +248,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [junction-table-removes-hand-made-links](bug-junction-table-removes-hand-made-links.md) | `--replace-all` of reaches between junctions removed hand-made links |
 | [junction-takes-link-of-another-type](bug-junction-takes-link-of-another-type.md) | A reach without its link took a user's link of another type |
 | [kept-reads-outlive-revival](bug-kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
+| [keyed-river-link-of-unlisted-type](bug-keyed-river-link-of-unlisted-type.md) | A keyed river row left its old link if no row had that type any more |
 | [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
 | [large-commit-holds-a-lane](bug-large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
 | [large-deletes-refuse-each-other](bug-large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |

@@ -67,7 +67,8 @@ final class RiverEnd {
     if (namedBefore.stream().noneMatch(prop -> names(prop, farEnd(link)))
         || !staging.mayBeOfRiver(link, sheet, reach)
         || !(keysBefore.isEmpty()
-            ? staging.isImported(link) || hasFormerKey(link)
+            ? looksImported(link)
+                || (sheet.linkColumns.containsKey(Role.KEY) && !LinkKeys.attaches(link))
             : keysBefore.contains(canonical(link.key())))) {
       return false;
     }
@@ -77,7 +78,16 @@ final class RiverEnd {
 
   /** Whether the reach's props name any stored link. */
   boolean knowsALink() {
-    return !candidates.isEmpty();
+    return candidates.values().stream().flatMap(Set::stream).anyMatch(link -> !isDoubtful(link));
+  }
+
+  private boolean looksImported(Link link) {
+    return staging.isImported(link) || hasFormerKey(link);
+  }
+
+  /** Any key may be a keyed table's, but no row has this link's type now. */
+  private boolean isDoubtful(Link link) {
+    return keysBefore.isEmpty() && !looksImported(link);
   }
 
   /** Says that any imported link which no row lists may be one that the earlier rows made. */
@@ -103,6 +113,13 @@ final class RiverEnd {
     candidates.forEach(
         (far, links) -> {
           List<Link> listed = rows.stream().filter(now -> farEnd(now).equals(far)).toList();
+          Predicate<Link> unmarked =
+              link ->
+                  isDoubtful(link) && rows.stream().noneMatch(now -> now.key().equals(link.key()));
+          if (!listed.isEmpty() || !links.stream().allMatch(unmarked)) {
+            links.stream().filter(unmarked).forEach(others::add);
+            links.removeIf(unmarked);
+          }
           boolean stands = links.stream().anyMatch(link -> types(listed).contains(link.type()));
           links.removeIf(link -> passIfCopied(link, row));
           Predicate<Link> moves = link -> keyed.contains(List.of(link.type(), link.key()));
@@ -116,7 +133,8 @@ final class RiverEnd {
             boolean certain =
                 stands
                     ? !keysBefore.isEmpty() && types(listed).contains(link.type())
-                    : (possible.size() == 1 && !hasTwin(far)) || moves.test(link);
+                    : (possible.size() == 1 && !hasTwin(far) && !unmarked.test(link))
+                        || moves.test(link);
             if (!possible.contains(link) || (existing == Existing.ADD && (stands || !certain))) {
               others.add(link);
             } else if (certain || existing.replaces()) {

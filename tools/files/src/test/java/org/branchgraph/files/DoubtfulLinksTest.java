@@ -40,6 +40,23 @@ class DoubtfulLinksTest extends RiverTables {
   }
 
   @Test
+  void aKeyedRowKnowsItsLinkThoughNoRowHasItsTypeAnyMore() throws IOException {
+    options.linkTypeColumn = "kind";
+    options.linkColumns = List.of("key");
+    river("id,to,kind,key\na,b,flows,k\n");
+    link("a", "monitors", "b", "by hand");
+    options.existing = Existing.UPDATE;
+    river("id,to,kind,key\na,b,pumps,k\n");
+    assertThat(links()).containsExactly("a monitors b by hand", "a pumps b k");
+
+    graph.links.remove(List.of("a", "monitors", "b", "by hand"));
+    assertNeedsAnOption("id,to,kind,key\na,,,\n");
+    options.existing = Existing.REPLACE;
+    river("id,to,kind,key\na,,,\n");
+    assertThat(links()).isEmpty();
+  }
+
+  @Test
   void aReachWithoutItsLinkTakesNoneOfAnotherType() throws IOException {
     options.sourceColumn = "from";
     options.linkTypeColumn = "kind";

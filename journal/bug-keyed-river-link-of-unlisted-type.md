@@ -1,0 +1,13 @@
+# A keyed river row left its old link if no row had that type any more
+
+**Found by** a model, testing independently, on b2a09857.
+
+**How it showed.** A table with `--link-type-column` and `--link-column key` was corrected by a file of one row. A reach that became an outlet kept its link, and one whose link changed its type had both.
+
+**Cause.** A link with a free key counted as imported only if the files have its type.
+
+**Fix.** For a keyed table, any link to the end that the reach's prop names may be its own. One of another type is so if a row has its key. If the row gives up that end and no other link fits, `--replace` or `--add` decides.
+
+**Cost.** Such an outlet needs an option.
+
+**Test.** `DoubtfulLinksTest.aKeyedRowKnowsItsLinkThoughNoRowHasItsTypeAnyMore`.
