@@ -45,7 +45,7 @@ def test_a_branch_of_another_cluster_is_refused(
         same = other.branch(branch.name)
         assert not list(branch.diff(same))
 
-        monkeypatch.setattr(other, "_cluster_id", "another")
+        monkeypatch.setattr(other._nodes, "cluster_id", "another")
         for use in (branch.diff, branch.merge_into, lambda it: db.rows([it], ["root"])):
             with pytest.raises(InvalidArgument, match="another cluster"):
                 use(same)

@@ -9,9 +9,9 @@ from typing import Any, Literal, Protocol, TypeVar
 from branchgraph import _bulk, _changes, _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
-from branchgraph._errors import Conflict, Expired, NodeLost, Unimplemented
+from branchgraph._errors import Conflict, Expired, InvalidArgument, NodeLost, Unimplemented
 from branchgraph._inherited import InheritedFrames
-from branchgraph._nodes import backoff
+from branchgraph._nodes import Nodes, backoff
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
@@ -288,8 +288,17 @@ class Branch:
         return pb.Tag(branch=self._ref, name=text("a tag's name", name))
 
     def _other(self, branch: "Branch | str") -> "Branch":
-        database = self._database
-        return database._own(branch) if isinstance(branch, Branch) else database.branch(branch)
+        if isinstance(branch, Branch):
+            return branch._on(self._nodes)
+        return self._database.branch(branch)
+
+    def _on(self, nodes: Nodes) -> "Branch":
+        """Refuses another cluster's nodes, where its ref would name one of their own branches."""
+        if nodes is not self._nodes and nodes.cluster_id != self._nodes.cluster_id:
+            raise InvalidArgument(
+                f"the branch {self.name!r} is on another cluster; sync it, and use its mirror"
+            )
+        return self
 
 
 def _iso_time(when: datetime) -> str:

@@ -1,6 +1,5 @@
 """The entry point."""
 
-import functools
 import os
 import weakref
 from collections.abc import Iterable
@@ -12,12 +11,10 @@ from branchgraph import _changes, _compare, _config, _values
 from branchgraph._branch import Branch
 from branchgraph._compare import Row
 from branchgraph._conversation import Route
-from branchgraph._errors import InvalidArgument
 from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import Attempts, Nodes
 from branchgraph._session import M, require_unforked
 from branchgraph.v1 import branches_pb2 as pb
-from branchgraph.v1 import cluster_pb2
 
 
 def connect(
@@ -103,7 +100,7 @@ class Database:
         Without `props`, it reads all. The rows of one branch come from one snapshot.
         """
         given = [branches] if isinstance(branches, str) else branches
-        names = (self._own(each)._ref if isinstance(each, Branch) else each for each in given)
+        names = (at._on(self._nodes)._ref if isinstance(at, Branch) else at for at in given)
         return _compare.rows(
             self._nodes,
             _values.texts("the branches", names),
@@ -138,19 +135,6 @@ class Database:
                 return first._has_prop(name, links=False, caller=snapshot)
 
         return _frames.of_rows(rows, names, exists)
-
-    def _own(self, branch: Branch) -> Branch:
-        """Refuses another cluster's branch, whose ref would name one of this cluster's here."""
-        if branch._database is not self and branch._database._cluster_id != self._cluster_id:
-            raise InvalidArgument(
-                f"the branch {branch.name!r} is on another cluster; sync it, and use its mirror"
-            )
-        return branch
-
-    @functools.cached_property
-    def _cluster_id(self) -> str:
-        query = cluster_pb2.StatusQuery()
-        return self.call("Cluster/GetStatus", query, cluster_pb2.ClusterStatus).cluster_id
 
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None

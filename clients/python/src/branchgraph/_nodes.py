@@ -1,5 +1,6 @@
 """The nodes that the client may use, the choice among them, and a call's tries."""
 
+import functools
 import itertools
 import os
 import random
@@ -20,6 +21,7 @@ from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown
 from branchgraph._pace import RetryBudget
 from branchgraph._pipeline import Pipeline
 from branchgraph._session import SILENT_AFTER, SLOW, M, Session
+from branchgraph.v1 import cluster_pb2
 from branchgraph.v1.transactions_pb2 import Replies
 
 _PROBE_GAP = 0.5
@@ -233,6 +235,11 @@ class Nodes:
         return bool(
             self._find(lambda n: n.address != address and (n.is_healthy() or n.is_responsive()))
         )
+
+    @functools.cached_property
+    def cluster_id(self) -> str:
+        query = cluster_pb2.StatusQuery()
+        return self.call("Cluster/GetStatus", query, cluster_pb2.ClusterStatus).cluster_id
 
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None
