@@ -25,16 +25,29 @@ A merge gives the remains that it hands on its own stamp, so they no longer show
 `Bygones` now leaves them out in that case, if no base has the id and the other side has it live. That costs a look-up of each such header on both sides, and for a disputed id a read of one side's markers.
 A limited merge leaves no marker, so garbage that one brought from a third branch passes for common too, and conflicts with no new entity.
 
-**Still open** is a study that has also merged a branch that the other side lacks. The remains may then be that branch's own entity, which is a true conflict. It is a conflict too many otherwise, and loses nothing.
-`norDoesItIfTheStudyHasMergedAnotherStudyToo` is marked as expected to fail. These ways out were weighed and not built:
+**A study that has also merged a branch that the other side lacks** was left by that rule. The remains may then be that branch's own entity, which is a true conflict. It is a conflict too many otherwise, and loses nothing.
+`norDoesItIfTheStudyHasMergedAnotherStudyToo` shows it. These ways out were weighed:
 
 - Ignoring all handed-on remains under a new entity would silently take two entities for one, once the third branch's live copy is merged.
 - Having `main` keep the remains that it has sent would keep all of its garbage for as long as any partner has an older study.
 - Remains could name their sweep's branch and stamp, but that is a new format for folders and sync files.
 
-**An id that both used again, and one deleted.** This is open too. Seed 3300098, one of 150 fresh ones, had a conflict in the original alone. An entity was collected before the sides parted, both made the id again, and the target then deleted its entity.
-While the base has the remains and the target its tombstone, the tombstone passes for the removal of the old entity, which the source has changed. Once either is pruned, or a backup has left out a tombstone that hides nothing, the source's entity is simply new.
-Nothing is lost either way. Ignoring the remains beside every tombstone would miss the conflict where a merge had brought the old entity back before it was deleted. No fix was tried.
-`idThatBothUsedAgainAndOneDeleted…` is marked as expected to fail.
+The second is built now, as `Studies`. On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
+its oldest pin, and merging whenever it is synced. Backups do not count, and nor do the snapshots that a partner merely still has, since one tag there would then keep all later garbage.
+
+**Cost.** A synced `main` keeps the remains of its garbage, content too, for as long as the partner has an older study or the mirror of an older scenario that still exists. The partner's mirror kept them already.
+
+**Still open** is the way back: a study inherits the remains from its mirror, and a scenario at home that is older than the sweep merges it, after `main` has pruned them. `garbageThatAnOldScenarioMerged…` is marked as expected to fail.
+To close it, `main` would have to keep all that `KeptRemains` tells its mirror to keep. Any old fork or tag would then hold all garbage of a synced `main` for good. I judged that worse than a conflict that loses nothing.
+Recording which merge handed remains on would not do, since they can pass through a third branch.
+
+**An id that both used again, and one deleted.** Seed 3300098, one of 150 fresh ones, had a conflict in the original alone. An entity was collected before the sides parted, both made the id again, and the target then deleted its entity.
+While the base had the remains and the target its tombstone, the tombstone passed for the removal of the old entity, which the source had changed. Once either was pruned, the source's entity was simply new.
+
+A tombstone does not say which entity it removed, but the other side's header says whether that matters. If a user *created* that entity, no deletion on this side can have been of it, and `Bygones` leaves the remains out. A `put` is an update of
+the old entity, and a revived entity is the old one, so those still conflict, as they would without collection. It costs one more look-up for each such id.
+
+**Still open** is the case in which each side has merged a branch that the other lacks. Release 0.3.0 left no mark on what it revived, so both may then have had the old entity back, and to ignore the remains would drop its deletion silently.
+`createdEntityMakesNoConflictEither…` is marked as expected to fail.
 
 **Tests.** `RoundTripTest` and `RestoredMergesTest`.

@@ -15,9 +15,8 @@
 **What failed.** For the first I had the merge ignore garbage that no snapshot has live, that only some bases remember, and of which a side has no trace. A user's deletion can look just so,
 and 9 of 900 histories then differed.
 
-**Still open.** The first also happens to `main`'s garbage: `CopiedBasesTest.garbageOfMain…`, which is marked as expected to fail. No random history has shown it. The same fix would have a `main` that is synced keep the remains of all its garbage
-for as long as any older fork, tag or study exists. The mirror would instead have to hear what its source has pruned, also in the branches that merged it.
-The rule for [handed-on remains](bug-restored-merges-differ.md) does not help here, since the side in question has no record at all, and on the partner that looks just like a user's deletion whose tombstone was pruned.
+**The garbage of `main`.** The first also happened to it: `CopiedBasesTest.garbageOfMain…`. No random history has shown it. `main` now keeps the remains that it has sent [while the partner has an older study](bug-restored-merges-differ.md).
+The rule for [handed-on remains](bug-restored-merges-differ.md) did not help here, since the side in question had no record at all, and on the partner that looks just like a user's deletion whose tombstone was pruned.
 
 **What the twins still excuse.** The twin has a conflict more where garbage that no other branch ever saw links to an entity that the other side has deleted, or differs between two bases. That garbage has been pruned, and keeping it would
 keep nearly all. About one merge in 10,000 is left out for that. Plain histories do not excuse the second kind, and one of them failed for it.

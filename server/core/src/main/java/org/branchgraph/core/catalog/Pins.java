@@ -1,6 +1,9 @@
 package org.branchgraph.core.catalog;
 
 import java.util.SortedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads {@link Table#PINS}, the stamps that are kept readable beyond retention. */
 public final class Pins {
@@ -21,6 +24,10 @@ public final class Pins {
    * readable, but only the remains that a merge from such a base needs.
    */
   public static final Table<Pin> ABROAD = new Table<>("abroad-pin", Pin.parser());
+
+  /** A branch, a partner's id, a kind and a stamp. */
+  private static final Pattern SYNC_KEY =
+      Pattern.compile("\\d+" + SYNC + "(.+)/\\w+/\\w+", Pattern.DOTALL);
 
   private Pins() {}
 
@@ -59,6 +66,12 @@ public final class Pins {
     return isOwnedBy(key, SYNC)
         && !isOwnedBy(key, SYNC + "files/backup/")
         && !isOwnedBy(key, SYNC + "files/stop/");
+  }
+
+  /** The id of the partner for which the pin with this key is kept; null if it is no sync's. */
+  public static @Nullable String partnerOf(String key) {
+    Matcher sync = SYNC_KEY.matcher(key);
+    return sync.matches() ? sync.group(1) : null;
   }
 
   /** Whether the key goes on in this way after its branch, whichever that is. */

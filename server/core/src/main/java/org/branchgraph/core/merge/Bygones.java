@@ -1,10 +1,12 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +31,15 @@ import org.branchgraph.core.graph.Version;
  */
 record Bygones(
     List<Side> bases, Side source, Side target, long partedAt, Predicate<Side> mergedInCommon) {
+  /** What a side has last done with an id since it was collected. */
+  private enum Use {
+    CREATED,
+    PUT,
+    DELETED,
+    /** Nothing, or a merge has brought the old entity back. */
+    OTHER
+  }
+
   /** Takes remains of bodies. */
   Set<ByteString> among(List<Version> remains) {
     List<Version> old =
@@ -96,15 +107,47 @@ record Bygones(
       sweeps.replaceAll((id, stamp) -> Math.max(stamp, header.apply(id).getStamp()));
     }
     sweeps.values().removeIf(stamp -> stamp > partedAt);
-    for (Side side : List.of(source, target)) {
-      Function<String, Version> header = stored(side, sweeps.keySet(), Keys::header);
-      sweeps
-          .entrySet()
-          .removeIf(each -> !isMadeAfter(header.apply(each.getKey()), each.getValue()));
-      Function<String, Version> revival = stored(side, sweeps.keySet(), Rebirth::revival);
-      sweeps.keySet().removeIf(id -> isPartOf(revival.apply(id), header.apply(id)));
-    }
+    Map<String, Use> inSource = uses(source, sweeps);
+    Map<String, Use> inTarget = uses(target, sweeps);
+    sweeps.keySet().removeIf(id -> !areUnrelated(EnumSet.of(inSource.get(id), inTarget.get(id))));
     return sweeps.keySet();
+  }
+
+  /**
+   * A put is an update of the old entity, so a deletion conflicts with it. Release 0.3.0 did not
+   * mark what it revived, so one side at least must have had no merge that could do that.
+   */
+  private boolean areUnrelated(Set<Use> uses) {
+    return EnumSet.of(Use.CREATED, Use.PUT).containsAll(uses)
+        || (uses.equals(EnumSet.of(Use.CREATED, Use.DELETED))
+            && (mergedInCommon.test(source) || mergedInCommon.test(target)));
+  }
+
+  private static Map<String, Use> uses(Side side, Map<String, Long> sweeps) {
+    Function<String, Version> headers = stored(side, sweeps.keySet(), Keys::header);
+    Set<String> made = new HashSet<>();
+    sweeps.forEach(
+        (id, sweep) -> {
+          if (isMadeAfter(headers.apply(id), sweep)) {
+            made.add(id);
+          }
+        });
+    Function<String, Version> revivals = stored(side, made, Rebirth::revival);
+    Function<String, Version> puts = stored(side, made, Rebirth::mark);
+    return ImmutableMap.copyOf(
+        Maps.transformEntries(
+            sweeps,
+            (id, sweep) -> {
+              Version header = headers.apply(id);
+              if (!made.contains(id)) {
+                return !Remains.areIn(header) && header.getStamp() > sweep
+                    ? Use.DELETED
+                    : Use.OTHER;
+              } else if (isPartOf(revivals.apply(id), header)) {
+                return Use.OTHER;
+              }
+              return isPartOf(puts.apply(id), header) ? Use.PUT : Use.CREATED;
+            }));
   }
 
   private static boolean isMadeAfter(Version header, long stamp) {

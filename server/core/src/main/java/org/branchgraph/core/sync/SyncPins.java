@@ -12,8 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.HeldBranch;
@@ -51,10 +49,6 @@ final class SyncPins {
   private static final String EXPORT = "export/";
 
   private static final String BACKUP = "backup/";
-
-  /** A branch, a partner's id, a kind and a stamp. */
-  private static final Pattern KEY =
-      Pattern.compile("\\d+" + OWNER + "(.+)/\\w+/\\w+", Pattern.DOTALL);
 
   /** Nothing says which exports were applied, or by how many partners. */
   private static final int EXPORTS_KEPT = 4;
@@ -134,11 +128,9 @@ final class SyncPins {
       CatalogView catalog, Table<Pin> table) {
     SortedMap<String, Map<String, Pin>> partners = new TreeMap<>();
     for (Map.Entry<String, Pin> pin : catalog.rows(table, "").entrySet()) {
-      Matcher key = KEY.matcher(pin.getKey());
-      if (key.matches()) {
-        partners
-            .computeIfAbsent(key.group(1), id -> new TreeMap<>())
-            .put(key.group(), pin.getValue());
+      String partner = Pins.partnerOf(pin.getKey());
+      if (partner != null) {
+        partners.computeIfAbsent(partner, id -> new TreeMap<>()).put(pin.getKey(), pin.getValue());
       }
     }
     return partners;

@@ -1,11 +1,11 @@
 package org.branchgraph.sim.sync;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.History.play;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base that is a copy from another cluster serves as the original would. */
 class CopiedBasesTest {
@@ -34,7 +34,6 @@ class CopiedBasesTest {
   }
 
   @Test
-  @ExpectedToFail("main prunes the remains of garbage that only its mirror has been told of")
   void garbageOfMainThatOnlyItsMirrorRemembersMakesNoConflict() {
     play(
         1,
@@ -56,6 +55,28 @@ class CopiedBasesTest {
           home.sync("wet", lab, "basin");
 
           lab.merge("basin/wet", "study");
+        });
+  }
+
+  @Test
+  void garbageThatMainHasSentKeepsItsRemainsOnlyWhileThePartnerHasAnOlderStudy() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          collectScrap(home.site, "main");
+          home.sync("main", lab, "basin");
+          home.age();
+          assertThat(home.site.hasRemainsOf("scrap")).isTrue();
+
+          lab.delete("study");
+          lab.age();
+          assertThat(lab.storedBranches()).isEqualTo(2);
+          home.sync("main", lab, "basin");
+          home.age();
+          assertThat(home.site.hasRemainsOf("scrap")).isFalse();
         });
   }
 

@@ -9,13 +9,6 @@ import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
-import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Remains;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.view.View;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
@@ -62,12 +55,12 @@ class LateStudyTest {
           two.abandonDam();
           two.send("main");
           two.home.age();
-          assertThat(two.homeHasRemainsOfDam()).isTrue();
+          assertThat(two.home.hasRemainsOf("dam")).isTrue();
 
           two.lab.age();
           two.send("main");
           two.home.age();
-          assertThat(two.homeHasRemainsOfDam()).isFalse();
+          assertThat(two.home.hasRemainsOf("dam")).isFalse();
         });
   }
 
@@ -134,26 +127,6 @@ class LateStudyTest {
       assertThat(home.graph("main").live()).isEqualTo(lab.graph("study").live());
       assertThat(home.branch("main").strong().number("turbine", "power")).isEqualTo(9);
       home.assertSound();
-    }
-
-    boolean homeHasRemainsOfDam() {
-      Gateway gateway = home.cluster.node(0).gateway();
-      View main =
-          Snapshots.view(
-              gateway.catalog().view(),
-              Snapshots.of(home.branch("main").id(), home.branch("main").latestStamp()));
-      List<Span> header = List.of(Spans.of(Keys.header("dam")));
-      return home.world
-          .lane()
-          .on(
-              gateway.lane(),
-              () ->
-                  Remains.anyIn(
-                      gateway
-                          .reader()
-                          .readStored(main, header, 0, false, gateway.lane().deadline(5000))
-                          .getFirst()))
-          .await();
     }
 
     private static long sync(Site from, String branch, Site to, String as) {

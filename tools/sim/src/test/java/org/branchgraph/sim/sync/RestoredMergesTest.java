@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.History.play;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -180,7 +183,6 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("the remains may as well be those of an entity that the other study made")
   void norDoesItIfTheStudyHasMergedAnotherStudyToo() {
     useIdAgainAfterAStudyMerged(
         "wet",
@@ -209,26 +211,91 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("a tombstone does not say whether it removed the old entity or a new one")
   void idThatBothUsedAgainAndOneDeletedMergesAlikeBeforeAndAfterPruning() {
     play(
         1,
         home -> {
-          Site site = home.site;
-          collectDam(site, "main");
-          home.fork("main", "study");
-          site.branch("study")
-              .write(
-                  tx -> {
-                    tx.create("dam", "Gauge", Map.of());
-                    tx.link("root", "shows", "dam");
-                  });
-          site.branch("main").write(tx -> tx.create("dam", "Weir", Map.of()));
-          site.branch("main").write(tx -> tx.delete("dam"));
+          useIdAgainOnBothAndDelete(home, tx -> tx.create("dam", "Gauge", Map.of()));
           List<MergeConflict> before = conflicts(home, "study", "main");
           home.age();
 
-          assertThat(before).isEqualTo(conflicts(home, "study", "main"));
+          assertThat(before).isEmpty();
+          assertThat(conflicts(home, "study", "main")).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"study,main", "main,study"})
+  void entityThatWasCreatedUnderSuchAnIdSurvivesTheMerge(String source, String target) {
+    play(
+        2,
+        home -> {
+          useIdAgainOnBothAndDelete(home, tx -> tx.create("dam", "Gauge", Map.of()));
+          Graph made = home.site.graph("study");
+
+          assertThat(new Merges(home.site).merge(source, target).getConflictsList()).isEmpty();
+          assertThat(home.site.graph(target)).isEqualTo(made);
+          home.site.assertSound();
+        });
+  }
+
+  @Test
+  void putUpdatesTheOldEntityAndSoConflictsWithTheDeletion() {
+    play(
+        1,
+        home -> {
+          useIdAgainOnBothAndDelete(home, tx -> tx.put("dam", "Gauge", Map.of(), ByteString.EMPTY));
+
+          assertThat(conflicts(home, "study", "main"))
+              .extracting(MergeConflict::getId)
+              .containsExactly("dam");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("release 0.3.0 did not mark what a merge revived, so it may be the old entity")
+  void createdEntityMakesNoConflictEitherIfBothSidesHaveMergedOtherBranches() {
+    play(
+        1,
+        home -> {
+          useIdAgainOnBothAndDelete(home, tx -> tx.create("dam", "Gauge", Map.of()));
+          for (String side : List.of("main", "study")) {
+            home.fork(side, side + "-variant");
+            home.set(side + "-variant", "r0", 7);
+            new Merges(home.site).merge(side + "-variant", side);
+          }
+
+          assertThat(conflicts(home, "study", "main")).isEmpty();
+        });
+  }
+
+  private static void useIdAgainOnBothAndDelete(History home, Consumer<SimTransaction> inStudy) {
+    Site site = home.site;
+    collectDam(site, "main");
+    home.fork("main", "study");
+    site.branch("study").write(inStudy.andThen(tx -> tx.link("root", "shows", "dam")));
+    site.branch("main").write(tx -> tx.create("dam", "Weir", Map.of()));
+    site.branch("main").write(tx -> tx.delete("dam"));
+  }
+
+  @Test
+  @ExpectedToFail("main keeps no remains for a scenario that has yet to merge anything")
+  void garbageThatAnOldScenarioMergedFromAStudyConflictsWithNoNewEntity() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          collectDam(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "r0", 7);
+          home.age();
+          lab.sync("study", home, "lab");
+          home.merge("lab/study", "wet");
+          makeWeir(home.site);
+
+          assertThat(conflicts(home, "wet", "main")).isEmpty();
         });
   }
 

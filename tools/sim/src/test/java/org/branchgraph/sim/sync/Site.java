@@ -23,8 +23,14 @@ import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
@@ -156,6 +162,27 @@ final class Site {
         new Pump(client.remote(), workers)
             .backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()));
     assertThat(heir.restore(chunks, List.of(backup.manifest())).getLostTagsList()).isEmpty();
+  }
+
+  /** Whether {@code main} still stores what the collector left of the entity. */
+  boolean hasRemainsOf(String id) {
+    Gateway gateway = cluster.node(0).gateway();
+    View main =
+        Snapshots.view(
+            gateway.catalog().view(),
+            Snapshots.of(branch("main").id(), branch("main").latestStamp()));
+    List<Span> header = List.of(Spans.of(Keys.header(id)));
+    return world
+        .lane()
+        .on(
+            gateway.lane(),
+            () ->
+                Remains.anyIn(
+                    gateway
+                        .reader()
+                        .readStored(main, header, 0, false, gateway.lane().deadline(5000))
+                        .getFirst()))
+        .await();
   }
 
   void assertSound() {
