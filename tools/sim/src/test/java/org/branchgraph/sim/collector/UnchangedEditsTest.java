@@ -9,6 +9,7 @@ import java.util.Map;
 import org.branchgraph.api.Entity;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnchangedEditsTest {
   private static final Map<String, Integer> PROPS = Map.of("level", 1);
@@ -46,6 +47,24 @@ class UnchangedEditsTest {
           scene.age();
           scene.collect();
           assertThat(entities(scene.main)).isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("pruning removes the fork's only record of the entity before a pass sees it")
+  void inheritedGarbageThatAnEditLeftUnchangedGoesFromTheFork() {
+    Scene.play(
+        scene -> {
+          scene.main.write(tx -> WRITTEN.forEach(id -> tx.create(id, "T", PROPS)));
+          SimBranch fork = scene.main.fork("study");
+          writeUnchanged(fork);
+          // Pruning comes before the next pass.
+          scene.world.sleep(15_000);
+          scene.collect();
+          scene.age();
+          scene.collect();
+
+          assertThat(entities(fork)).isEmpty();
         });
   }
 
