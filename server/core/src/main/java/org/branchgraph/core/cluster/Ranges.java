@@ -23,6 +23,9 @@ final class Ranges {
   private static final int OPEN_SHARDS_PER_NODE = 2;
   private static final int LAYERS_TO_DIVIDE_MIN = 1 << 16;
 
+  /** More than the window from which the forks of a large night draw their ids on one shard. */
+  private static final int LOST_IDS_MIN = 1 << 14;
+
   private Ranges() {}
 
   static void plan(Census census, Plan plan, long now) {
@@ -91,16 +94,27 @@ final class Ranges {
     if (open.size() >= wanted) {
       open.stream()
           .filter(group -> group.row.getIdsFrom() == 0 && plan.isFree(group) && group.isIdle())
-          .forEach(group -> dealFromLowEnd(plan, group));
+          .forEach(group -> dealFromLowEnd(census, plan, group));
     }
   }
 
-  private static void dealFromLowEnd(Plan plan, Census.Group group) {
-    int first = Keys.layerAt(group.row.getFrom());
+  private static void dealFromLowEnd(Census census, Plan plan, Census.Group group) {
+    long revival = Groups.require(census.view, CatalogMachine.GROUP).getRevival();
+    int first = revival == 0 ? Keys.layerAt(group.row.getFrom()) : pastLostIds(group.row, revival);
     plan.decide(
         group,
         "Giving new branches on shard " + group.id() + " the lowest ids",
         update -> Groups.put(update, group.row.toBuilder().setIdsFrom(first)));
+  }
+
+  /**
+   * The lowest ids may be those of forks that a revived catalog has missed, whose records the shard
+   * still has. The revival's random number keeps the new ones off another revival's too.
+   */
+  static int pastLostIds(Shard shard, long revival) {
+    int unused = Math.max(0, wholeLayers(shard));
+    long skipped = LOST_IDS_MIN + revival % (unused / 4 + 1);
+    return Keys.layerAt(shard.getTo()) - (int) Math.max(0, unused - skipped);
   }
 
   /** A cluster that has grown must be ready for a night that needs its new nodes at once. */

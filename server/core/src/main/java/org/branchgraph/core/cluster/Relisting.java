@@ -25,8 +25,11 @@ final class Relisting {
   private Relisting() {}
 
   /** Part of the catalog's revival. */
-  static void doubtAll(Catalog.Update update) {
-    update.shards().forEach(shard -> Groups.put(update, shard.toBuilder().setUnconfirmed(true)));
+  static void doubtAll(Catalog.Update update, long revival) {
+    for (Shard shard : update.shards()) {
+      int idsFrom = shard.getIdsFrom() == 0 ? 0 : Ranges.pastLostIds(shard, revival);
+      Groups.put(update, shard.toBuilder().setUnconfirmed(true).setIdsFrom(idsFrom));
+    }
   }
 
   /** Whether the row may be wrong about this replica, which no revival has left behind. */

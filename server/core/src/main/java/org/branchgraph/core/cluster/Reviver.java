@@ -281,7 +281,7 @@ final class Reviver {
                     Figure.REVIVALS.in(update) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
                 Changes.revive(update, CatalogMachine.GROUP, request.getSurvivor(), revival);
                 ShardIds.skipLost(update, lane.random());
-                Relisting.doubtAll(update);
+                Relisting.doubtAll(update, revival);
                 // The lost members may have recorded syncs and backups that the survivor never
                 // heard of.
                 LostCommits.noteSent(update, clock.now());

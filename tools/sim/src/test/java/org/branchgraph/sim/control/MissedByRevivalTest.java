@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.RevivalOfShardsTest.revive;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.RetireRequest;
@@ -98,6 +99,29 @@ class MissedByRevivalTest {
           gone.forEach(SimNode::start);
 
           assertWholeAndWritable(cluster);
+        });
+  }
+
+  @Test
+  void newForksDoNotGetTheRecordsOfThoseThatTheCatalogLost() {
+    Seeds.run(
+        3,
+        world -> {
+          // With so many shards for forks, ids are dealt out from the low end of each.
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(6).withShards(1, 12));
+          world.sleep(15_000);
+          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
+          List<String> names = IntStream.range(0, 200).mapToObj(i -> "f" + i).toList();
+          lose(cluster, members.getFirst(), members.subList(1, 3));
+          List<SimBranch> lost = cluster.client().branch("main").forkMany(names, 0);
+          lost.forEach(fork -> Checks.create(fork, "lost", 1));
+
+          reviveAgain(cluster, members.get(1), List.of(members.get(0), members.get(2)));
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(20_000);
+
+          List<SimBranch> forks = cluster.client().branch("main").forkMany(names, 0);
+          assertThat(forks).allMatch(fork -> Checks.entities(fork) == 1);
         });
   }
 
