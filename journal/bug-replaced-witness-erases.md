@@ -8,8 +8,11 @@
 
 **Fix.** A removed member greets the other voters of its log once more (`Farewell`), and is erased only when each has answered, is gone, or has been silent for 5 s. The one that has forgotten writes answers that it has, and the node halts.
 
+**A second fix.** The commits were still erased if the rolled-back member was down, as a model suspected from the code, and 8 of 8 seeds showed. A member that has had no leader for 30 s now greets again and again.
+If the silent voter has left the group, or a new replica needs the place, the store is set aside first. A member that was in step with a leader has no such commits, so ordinary moves are as before.
+
 **Considered.** Keeping a copy of every replica that was removed while its node was away would fill disks in ordinary repairs. So would waiting without end for a voter that is down.
 
-**Cost.** A replica goes one round trip later, or 5 s later if a voter is down. The commits are still erased if the rolled-back member is down or has left the group by then.
+**Cost.** A replica goes one round trip later, or 5 s later if a voter is down. A replaced node that returns while a former peer is gone leaves a `set-aside-*` folder. The commits are still erased if the rolled-back node answers that it has left the group, since the evidence went with its log.
 
-**Test.** `LastCopyTest.aWitnessThatWasReplacedAfterARollbackHaltsWithItsCommits`.
+**Test.** `LastCopyTest.aWitnessThatWasReplacedAfterARollbackHaltsWithItsCommits`, `aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackIsDown` and `aReplacedNodeThatReturnsWhileAPeerRestartsSetsNothingAside`.

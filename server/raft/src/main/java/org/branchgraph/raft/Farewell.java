@@ -1,12 +1,10 @@
 package org.branchgraph.raft;
 
-import static org.branchgraph.core.runtime.Done.DONE;
-
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.raft.format.Envelope;
 
@@ -23,9 +21,13 @@ final class Farewell {
   private final GroupMember member;
   private final Ledger ledger;
   private final Set<Member> silent = new LinkedHashSet<>();
-  private final Promise<Done> over = new Promise<>();
+  private final Promise<List<Member>> over = new Promise<>();
 
-  Farewell(GroupMember member, Ledger ledger) {
+  /** It has lately led or followed, so its log has not parted from the group's. */
+  private final boolean inStep;
+
+  Farewell(GroupMember member, Ledger ledger, boolean inStep) {
+    this.inStep = inStep;
     this.member = member;
     this.ledger = ledger;
     silent.addAll(member.voters());
@@ -33,7 +35,7 @@ final class Farewell {
   }
 
   /** Never ends for a member that proves forsaken, whose node halts. */
-  Promise<Done> begin() {
+  Promise<List<Member>> begin() {
     greetUntil(member.driver().lane().deadline(PATIENCE_MILLIS));
     return over;
   }
@@ -41,7 +43,7 @@ final class Farewell {
   /** The voter has found nothing wrong with a greeting, or is gone. */
   void hear(Member voter) {
     if (silent.remove(voter) && silent.isEmpty()) {
-      over.complete(DONE);
+      over.complete(List.of());
     }
   }
 
@@ -49,7 +51,7 @@ final class Farewell {
     if (ledger.state().getForsaken()) {
       return;
     } else if (silent.isEmpty() || member.isStopped() || patience.passed()) {
-      over.complete(DONE);
+      over.complete(inStep ? List.of() : List.copyOf(silent));
       return;
     }
     silent.forEach(voter -> member.post(voter, Envelope.newBuilder().setGreeting(0), true));

@@ -163,7 +163,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public Promise<Done> takeLeave() {
+  public Promise<List<Member>> takeLeave() {
     return member.takeLeave();
   }
 

@@ -4,11 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.branchgraph.core.runtime.Done.DONE;
 
 import com.google.protobuf.Empty;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -63,7 +62,7 @@ final class Hosting {
   private final Vacancies vacancies;
   private final Set<Integer> open = new HashSet<>();
   private final Set<Integer> underRepair = new TreeSet<>();
-  private final Map<Integer, Promise<Done>> farewells = new HashMap<>();
+  private final Farewells farewells;
   private final Batcher<Done, Done> rounds;
 
   /** Counts splits applied and revivals, whose groups must be flushed before they open. */
@@ -87,6 +86,7 @@ final class Hosting {
     catalog = parts.catalog();
     clock = parts.clock();
     this.sites = sites;
+    farewells = new Farewells(lane, sites, this::reconcileSoon);
     vacancies = new Vacancies(lane, store);
     tenancies = new Tenancies(store, vacancies);
     tenancies.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
@@ -204,16 +204,17 @@ final class Hosting {
     boolean registered = Roster.hasDisk(view, self, disk);
     boolean behind = !registered;
     List<Tenancy> kept = followHistory(view);
+    List<Tenancy> unwanted = new ArrayList<>();
     for (Tenancy tenancy : tenancies.all()) {
       Shard row = Groups.get(view, tenancy.getGroup());
       if (open.contains(tenancy.getGroup()) && row != null && isRevivedFrom(row, tenancy)) {
         revive(tenancy, row);
         behind = true;
       } else if (open.contains(tenancy.getGroup()) && isUnwanted(view, tenancy)) {
-        if (kept.contains(tenancy) || hasTakenLeave(tenancy.getGroup())) {
+        if (kept.contains(tenancy)) {
           destroy(tenancy);
         } else {
-          behind = true;
+          unwanted.add(tenancy);
         }
       } else if (open.contains(tenancy.getGroup())) {
         behind |= !followSplits(view, tenancy);
@@ -223,6 +224,7 @@ final class Hosting {
         }
       }
     }
+    dismiss(view, unwanted);
     for (Shard group : Groups.all(view)) {
       Member wanted = wanted(view, group);
       if (registered && wanted != null && tenancies.of(group.getId()) == null) {
@@ -282,7 +284,7 @@ final class Hosting {
             .filter(each -> open.contains(each.getGroup()) && isOutlived(view, each, known))
             .toList();
     if (!outlived.isEmpty()) {
-      keep(outlived);
+      keep("revived without this node", outlived);
     }
     if (!current.equals(history)) {
       setAside.note(current);
@@ -310,17 +312,18 @@ final class Hosting {
     return tenancy.hasRevival() && tenancy.getRevival() != row.getRevival();
   }
 
-  /** No majority holds what these hold, and with other lost members they may have gone on. */
-  private void keep(List<Tenancy> outlived) {
-    outlived.forEach(each -> applyWholeLog(each.getGroup()));
+  /** For replicas that may hold what no majority does. They take part in nothing afterwards. */
+  private void keep(String why, List<Tenancy> replicas) {
+    replicas.forEach(each -> applyWholeLog(each.getGroup()));
     String reason =
-        "revived without this node: "
-            + outlived.stream().map(each -> Groups.name(each.getGroup())).collect(joining(", "));
+        why
+            + ": "
+            + replicas.stream().map(each -> Groups.name(each.getGroup())).collect(joining(", "));
     // The child of a split that may never have been committed must not start.
     List<Tenancy> unborn =
         tenancies.all().stream()
             .filter(each -> !open.contains(each.getGroup()))
-            .filter(each -> outlived.stream().anyMatch(parent -> Tenancies.overlap(parent, each)))
+            .filter(each -> replicas.stream().anyMatch(parent -> Tenancies.overlap(parent, each)))
             .toList();
     lane.offload(
             () -> {
@@ -389,16 +392,37 @@ final class Hosting {
         .await();
   }
 
-  /** Does not wait, since a voter that is down would hold up all other replicas. */
-  private boolean hasTakenLeave(int group) {
-    Promise<Done> farewell = farewells.get(group);
-    if (farewell == null) {
-      Site site = sites.apply(group);
-      farewell = lane.on(site.lane(), () -> site.log(group).takeLeave().await());
-      farewells.put(group, farewell);
-      farewell.onDone(unused -> reconcileSoon());
+  /**
+   * Erases removed replicas. One that was away may hold commits that a silent voter has forgotten,
+   * so it waits for that voter. If it cannot, all that wait are set aside in one copy.
+   */
+  private void dismiss(CatalogView view, List<Tenancy> unwanted) {
+    List<Tenancy> waiting = new ArrayList<>();
+    boolean urgent = false;
+    for (Tenancy tenancy : unwanted) {
+      Shard row = Groups.get(view, tenancy.getGroup());
+      List<Member> silent = farewells.silentVoters(tenancy.getGroup());
+      if (silent == null) {
+        waiting.add(tenancy);
+      } else if (silent.isEmpty() || row == null) {
+        destroy(tenancy);
+      } else {
+        waiting.add(tenancy);
+        urgent |=
+            silent.stream().noneMatch(voter -> isRunning(view, row, voter))
+                || isInTheWay(view, tenancy);
+      }
     }
-    return farewell.isDone();
+    if (urgent) {
+      keep("replaced while this node was away, and a former peer is silent", waiting);
+      waiting.forEach(this::destroy);
+    }
+  }
+
+  private boolean isInTheWay(CatalogView view, Tenancy tenancy) {
+    return Groups.all(view).stream()
+        .filter(group -> group.getId() == tenancy.getGroup() || Tenancies.overlap(tenancy, group))
+        .anyMatch(group -> wanted(view, group) != null);
   }
 
   private void destroy(Tenancy tenancy) {
@@ -419,7 +443,7 @@ final class Hosting {
             })
         .await();
     open.remove(group);
-    farewells.remove(group);
+    farewells.forget(group);
   }
 
   /** Returns whether the replica has come as far with splits as the catalog. */

@@ -38,8 +38,11 @@ final class Tenancies {
   }
 
   boolean isVacant(Shard shard) {
-    return byGroup.values().stream()
-        .noneMatch(each -> each.getFrom() < shard.getTo() && shard.getFrom() < each.getTo());
+    return byGroup.values().stream().noneMatch(each -> overlap(each, shard));
+  }
+
+  static boolean overlap(Tenancy tenancy, Shard shard) {
+    return tenancy.getFrom() < shard.getTo() && shard.getFrom() < tenancy.getTo();
   }
 
   static boolean overlap(Tenancy one, Tenancy other) {

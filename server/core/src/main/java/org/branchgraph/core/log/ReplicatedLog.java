@@ -72,9 +72,10 @@ public interface ReplicatedLog {
 
   /**
    * For a member that has been removed. Ends once the others have had the chance to find that it
-   * holds writes which they have forgotten. If they do, it never ends, and the node halts.
+   * holds writes which they have forgotten. If they do, it never ends, and the node halts. Gives
+   * the voters that did not answer, unless it has lately been in step with a leader.
    */
-  Promise<Done> takeLeave();
+  Promise<List<Member>> takeLeave();
 
   /** Stops this member and erases its log. The machine gets no further calls. */
   Promise<Done> destroy();

@@ -18,6 +18,7 @@ import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -136,17 +137,61 @@ class LastCopyTest {
         16,
         seed -> {
           List<SimNode> witness = new ArrayList<>();
-          assertThatThrownBy(() -> World.run(seed, world -> replaceAWitness(world, witness::add)))
+          assertThatThrownBy(
+                  () ->
+                      World.run(
+                          seed,
+                          world -> replaceAWitness(world, cluster -> witness.add(cluster.node(1)))))
               .hasMessageContaining("writes that only this node holds");
 
-          List<byte[]> values = new ArrayList<>();
-          KeyRange records = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
-          witness.getFirst().host().store().forEachValue(records, values::add);
-          assertThat(values).hasSizeGreaterThan(ENTITIES);
+          assertThat(recordsIn(witness.getFirst().host().store())).isGreaterThan(ENTITIES);
         });
   }
 
-  private static void replaceAWitness(World world, Consumer<SimNode> onReturn) {
+  @Test
+  void aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackIsDown() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = replaceAWitness(world, each -> each.node(0).crash());
+          world.sleep(120_000);
+
+          cluster.awaitHealthy();
+          assertThat(cluster.node(1).host().setAside().keptStores())
+              .anyMatch(kept -> recordsIn(kept) > ENTITIES);
+        });
+  }
+
+  @Test
+  void aReplacedNodeThatReturnsWhileAPeerRestartsSetsNothingAside() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(3));
+          cluster.node(1).crash();
+          cluster.addNode();
+          world.sleep(cluster.spec().rules().getAbsentAfterMillis() + 60_000);
+          cluster.node(0).crash();
+
+          cluster.node(1).start();
+          world.sleep(20_000);
+          cluster.node(0).start();
+          world.sleep(60_000);
+
+          cluster.awaitHealthy();
+          assertThat(cluster.nodes())
+              .allMatch(node -> node.host().setAside().keptStores().isEmpty());
+        });
+  }
+
+  private static int recordsIn(Store store) {
+    List<byte[]> values = new ArrayList<>();
+    store.forEachValue(KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE), values::add);
+    return values.size();
+  }
+
+  /** The witness is node 1, and node 0 is rolled back. */
+  private static SimCluster replaceAWitness(World world, Consumer<SimCluster> onReturn) {
     SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
     SimNode witness = cluster.node(1);
     cluster.node(2).crash();
@@ -172,11 +217,12 @@ class LastCopyTest {
     world.sleep(cluster.spec().rules().getAbsentAfterMillis() + 120_000);
     assertThat(Roster.present(spare.gateway().catalog().view())).doesNotContain(witness.address());
 
-    onReturn.accept(witness);
+    onReturn.accept(cluster);
     cluster.replication().forgetHistory();
     world.network().heal();
     witness.start();
     world.sleep(60_000);
+    return cluster;
   }
 
   @Test
