@@ -10,6 +10,8 @@ It also replaced the mirror that was ahead without `--take-over`, and a third cl
 **Fix.** What a cluster has given up goes wherever its snapshots go (`KnownLosses`). A manifest lists the cluster's own ranges and all that it has heard. A run lists those of its source's predecessors, and of the clusters that made its branch.
 A copy is looked up under the cluster that made it, and judged by [the plan that sent it](bug-backup-makes-lost-stamp-trusted.md), so nothing needs to know the copy in advance.
 
+The first version missed the mirrors that a restore turns into branches of the cluster's own: deleted ones, and those backed up by name. Such a branch now keeps what the mirror knew of its stamps.
+
 A restored home also needs the base, which is its own snapshot at the lost stamp. A direct sync now pins that if the partner has forked or merged it, and a backup holds it if a copy of the lost one has come home.
 Failing both, the restored home refuses the merge.
 

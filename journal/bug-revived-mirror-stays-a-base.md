@@ -9,7 +9,7 @@
 **Fix.** The mark also says up to which stamp the copy is whole. A later snapshot of it is no base, so the merge takes another copy or is refused.
 It still serves if one side is a fork of that very snapshot, since that side lacks the same records, and the merge then brings them.
 
-A model that tested this fix sent the study home. The damaged snapshot travelled with it as a base, without its mark, and the merge there brought back what home had deleted. Syncs and backups now carry no such base.
+A model that tested this fix sent the study home. The damaged snapshot travelled with it as a base, without its mark, and the merge there brought back what home had deleted. Syncs now carry no such base. [It still travelled](bug-damaged-snapshot-travels.md) in other ways.
 
 **Cost.** Such a study must be merged with `--from-fork-point`. A copy that an earlier build marked has no such stamp, so none of its snapshots counts as whole.
 

@@ -40,9 +40,10 @@ public final class RevivedMirrors {
     }
   }
 
-  /** Whether a revival may have taken records from the copy's snapshot at this stamp. */
+  /** Whether a revival, here or on its way, may have taken records from the copy's snapshot. */
   public static boolean isDamaged(Branch copy, long stamp) {
-    return copy.getIncomplete() && stamp > copy.getWholeUntil();
+    return (copy.getIncomplete() && stamp > copy.getWholeUntil())
+        || (PublishedStamps.find(copy, stamp) instanceof Published sent && sent.getDamaged());
   }
 
   private long wholeUntil(Branch copy) {

@@ -134,7 +134,9 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   boolean isOfEarlierBranch(GlobalSnapshot snapshot) {
     Branch branch = gateway.catalog().view().branch(descents().localId(snapshot));
     return branch != null
-        && snapshot.getStamp() <= Math.max(branch.getForkedAt(), branch.getIdFreeSince());
+        && (snapshot.getStamp() <= Math.max(branch.getForkedAt(), branch.getIdFreeSince())
+            || (lost.get().contains(snapshot)
+                && LostCopies.startedElsewhere(gateway.catalog().view(), snapshot, branch)));
   }
 
   /** The last stamp at which the view may have merged any of the branches; 0 if it never has. */

@@ -146,8 +146,9 @@ final class Merge {
     Map<GlobalBranch, Long> held = ancestry.held(into, target, offered.keySet());
     offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
     List<View> bases =
-        new MergeBase(ancestry, gateway.catalog().refresh(deadline.get()), source, into)
-            .find(request, offered, held);
+        new MergeBase(
+                ancestry, gateway.catalog().refresh(deadline.get()), source, offered, into, held)
+            .find(request);
     long exchangedUntil =
         request.getFromForkPoint()
             ? Math.max(

@@ -43,22 +43,35 @@ final class MergeBase {
   private final Descents descents;
   private final View source;
   private final View target;
+  private final Map<GlobalBranch, Long> offered;
+  private final Map<GlobalBranch, Long> held;
+  private final DamagedSides damaged;
   private final StoredSnapshots stored;
   private final List<GlobalSnapshot> candidates = new ArrayList<>();
 
-  /** The catalog must be newer than the markers that were read, or it may lack their pins. */
-  MergeBase(Ancestry ancestry, CatalogView catalog, View source, View target) {
+  /**
+   * Given what the source and the target hold of each branch. The catalog must be newer than the
+   * markers that were read, or it may lack their pins.
+   */
+  MergeBase(
+      Ancestry ancestry,
+      CatalogView catalog,
+      View source,
+      Map<GlobalBranch, Long> offered,
+      View target,
+      Map<GlobalBranch, Long> held) {
+    this.offered = offered;
+    this.held = held;
     this.ancestry = ancestry;
     this.catalog = catalog;
     this.source = source;
     this.target = target;
     descents = new Descents(catalog);
-    stored = new StoredSnapshots(catalog, source, target);
+    damaged = new DamagedSides(catalog, source, offered, target, held);
+    stored = new StoredSnapshots(catalog, source, damaged.layers());
   }
 
-  /** Given what the source and the target hold of each branch. */
-  List<View> find(
-      MergeRequest request, Map<GlobalBranch, Long> offered, Map<GlobalBranch, Long> held) {
+  List<View> find(MergeRequest request) {
     if (request.getFromForkPoint()) {
       addCommon(ancestry.descent(source), ancestry.descent(target));
     } else {
@@ -71,7 +84,8 @@ final class MergeBase {
           "the two branches have no common history that this cluster knows of; --allow-unrelated"
               + " merges them from an empty base, which sees nothing that either has removed");
     } else if (!request.getFromForkPoint()) {
-      requireKnownMerges(held);
+      requireKnownMerges();
+      damaged.requireTraceable(WAY_OUT);
     }
     Map<GlobalSnapshot, Map<GlobalBranch, Long>> best = dropHeld();
     for (GlobalSnapshot holder : List.copyOf(candidates)) {
@@ -117,7 +131,7 @@ final class MergeBase {
   }
 
   /** Refuses if one side may have merged the other without a marker to show it. */
-  private void requireKnownMerges(Map<GlobalBranch, Long> held) {
+  private void requireKnownMerges() {
     if (Stream.concat(source.layers().stream(), target.layers().stream())
         .map(layer -> descents.of(Snapshots.branch(catalog, layer.id())))
         .allMatch(descent -> descent.getMergesUnknownUntil() == 0)) {
@@ -167,12 +181,12 @@ final class MergeBase {
         throw INVALID_ARGUMENT.because(
             "both sides have separately merged more than " + BASES_MAX + " branches" + WAY_OUT);
       }
-      Map<GlobalBranch, Long> held = ancestry.held(view(holder), ancestorsOfCandidates());
-      asked.put(holder, held);
+      Map<GlobalBranch, Long> its = ancestry.held(view(holder), ancestorsOfCandidates());
+      asked.put(holder, its);
       candidates.removeIf(
           other ->
               !other.equals(holder)
-                  && other.getStamp() <= held.getOrDefault(GlobalBranch.of(other), 0L));
+                  && other.getStamp() <= its.getOrDefault(GlobalBranch.of(other), 0L));
     }
     return asked;
   }

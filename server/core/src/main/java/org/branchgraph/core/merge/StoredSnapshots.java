@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.GlobalBranch;
 import org.branchgraph.core.sync.LostCopies;
+import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
 /** Finds a snapshot on this cluster: in the branch that made it, or in any copy of that. */
@@ -26,16 +28,20 @@ final class StoredSnapshots {
   private final Descents descents;
   private final Retained retained;
   private final View near;
-  private final View far;
+  private final List<Layer> damaged;
   private final Supplier<ListMultimap<GlobalBranch, Branch>> copies =
       Suppliers.memoize(this::findCopies);
   private final Map<GlobalSnapshot, Optional<View>> found = new HashMap<>();
 
-  /** The near side's layers come first, since what two views share need not be compared. */
-  StoredSnapshots(CatalogView catalog, View near, View far) {
+  /**
+   * The near side's layers come early, since what two views share need not be compared.
+   *
+   * @param damaged the snapshots whose missing records a side lacks too. They come first
+   */
+  StoredSnapshots(CatalogView catalog, View near, List<Layer> damaged) {
     this.catalog = catalog;
     this.near = near;
-    this.far = far;
+    this.damaged = damaged;
     descents = new Descents(catalog);
     retained = new Retained(catalog);
   }
@@ -84,15 +90,14 @@ final class StoredSnapshots {
    */
   private boolean isAsTheSidesHadIt(Branch branch, long stamp) {
     return !RevivedMirrors.isDamaged(branch, stamp)
-        || Stream.of(near, far)
-            .flatMap(side -> side.layers().stream())
+        || damaged.stream()
             .anyMatch(layer -> layer.id() == branch.getId() && layer.stamp() == stamp);
   }
 
   private Stream<Branch> branchesOf(GlobalSnapshot snapshot) {
     Stream<Branch> likely =
         Stream.concat(
-                near.layers().stream().map(layer -> layer.id()),
+                Stream.concat(damaged.stream(), near.layers().stream()).map(Layer::id),
                 Stream.of(descents.localId(snapshot)))
             .map(catalog::branch)
             .filter(Objects::nonNull);

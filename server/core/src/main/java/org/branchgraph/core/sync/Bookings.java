@@ -242,7 +242,8 @@ final class Bookings {
           .addPublishedBuilder()
           .setStamp(stop)
           .setSettledAt(settledAt)
-          .setPlannedAt(run.getPlannedAtOrDefault(stop, 0));
+          .setPlannedAt(run.getPlannedAtOrDefault(stop, 0))
+          .setDamaged(run.getDamagedStopsList().contains(stop));
     }
     // A copy may be sent chunks of both formats.
     if (run.hasDescent() && !branch.hasDescent()) {

@@ -1,9 +1,7 @@
 package org.branchgraph.core.sync;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Descent;
@@ -14,6 +12,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.PublishedStamps;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.log.Epochs;
@@ -107,16 +106,18 @@ final class Copies {
     }
 
     @Nullable Published published(long stamp) {
-      return Copies.published(branch, stamp);
+      return PublishedStamps.find(branch, stamp);
     }
   }
 
   private Copies() {}
 
-  static @Nullable Published published(Branch copy, long stamp) {
-    List<Published> all = copy.getPublishedList();
-    int found = Collections.binarySearch(Lists.transform(all, Published::getStamp), stamp);
-    return found < 0 ? null : all.get(found);
+  /**
+   * That of a copy, deleted or not, or of the one that a restore made the branch of; else empty.
+   */
+  static String originOf(CatalogView catalog, Branch branch) {
+    Copy copy = catalog.get(TABLE, Integer.toString(branch.getId()));
+    return copy == null ? branch.getCopiedFrom() : copy.getOrigin();
   }
 
   /** Null unless the layer is a copy, and not deleted. */

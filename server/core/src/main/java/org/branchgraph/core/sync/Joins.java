@@ -58,7 +58,7 @@ final class Joins {
             .addAllStops(rest.getStopsList().stream().takeWhile(part::has).toList())
             .setImportsKeptFrom(told.getImportsKeptFrom())
             .clearDescent();
-    run.clearPlannedAt().putAllPlannedAt(SentStamp.plansIn(told, run.getStopsList()));
+    Runs.handOn(told, run);
     if (told.hasDescent()) {
       Descent.Builder descent = told.getDescent().toBuilder().clearRemainsKeptAfter();
       descent.clearAncestors().addAllAncestors(rest.getDescent().getAncestorsList());

@@ -12,6 +12,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.PublishedStamps;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
@@ -40,8 +41,8 @@ public final class LostCopies {
   public static Set<GlobalSnapshot> all(CatalogView catalog) {
     Descents descents = new Descents(catalog);
     Set<GlobalSnapshot> lost = new LinkedHashSet<>();
-    for (Branch copy : catalog.branches().filter(Branch::getMirror).toList()) {
-      for (Published each : copy.getPublishedList()) {
+    for (Branch copy : catalog.branches().filter(Descents::isCopied).toList()) {
+      for (Published each : PublishedStamps.of(copy)) {
         if (historyOf(catalog, copy.getId(), each.getStamp()) != null) {
           lost.add(descents.name(copy.getId(), each.getStamp()));
         }
@@ -70,6 +71,19 @@ public final class LostCopies {
         .toList();
   }
 
+  /** Whether a copy of the snapshot has another fork point than the branch that has its id now. */
+  public static boolean startedElsewhere(CatalogView catalog, GlobalSnapshot lost, Branch own) {
+    Descents descents = new Descents(catalog);
+    long start = descents.of(own).getOwnList().getLast().getAfter();
+    return catalog
+        .branches()
+        .filter(copy -> PublishedStamps.find(copy, lost.getStamp()) != null)
+        .flatMap(copy -> descents.of(copy).getOwnList().stream())
+        .anyMatch(
+            made ->
+                GlobalBranch.of(made).equals(GlobalBranch.of(lost)) && made.getAfter() != start);
+  }
+
   public static boolean include(CatalogView catalog, Layer layer) {
     return historyOf(catalog, layer.id(), layer.stamp()) != null;
   }
@@ -80,25 +94,27 @@ public final class LostCopies {
    */
   public static @Nullable Object historyOf(CatalogView catalog, int layer, long stamp) {
     Copy copy = catalog.get(Copies.TABLE, Integer.toString(layer));
-    if (copy == null) {
+    Branch branch = catalog.branch(layer);
+    if (branch == null || (copy == null && PublishedStamps.find(branch, stamp) == null)) {
       return null;
     }
+    Object source = copy == null ? layer : copy.getSource();
     Descents descents = new Descents(catalog);
     GlobalSnapshot name = descents.name(layer, stamp);
-    SentStamp sent = SentStamp.in(Snapshots.branch(catalog, layer), stamp);
-    Losses told = KnownLosses.of(catalog, copy.getOrigin(), name.getCluster());
+    SentStamp sent = SentStamp.in(branch, stamp);
+    Losses told = KnownLosses.of(catalog, Copies.originOf(catalog, branch), name.getCluster());
     Optional<Long> range = sent.rangeIn(told.getStampsMap());
     int own = descents.localId(name);
     if (own != 0) {
       boolean lost =
           (sent.plannedAt() == 0 && range.isPresent())
               || new SentLog(catalog).disowns(catalog.branch(own), sent, new Pauses(catalog));
-      return lost ? copy.getSource() : null;
+      return lost ? source : null;
     }
     if (range.isEmpty() && sent.plannedAt() != 0) {
       range = sent.rangeIn(told.getPlansMap());
     }
     boolean inherited = Predecessors.of(catalog).contains(name.getCluster());
-    return range.<Object>map(from -> inherited ? copy.getSource() : from).orElse(null);
+    return range.<Object>map(from -> inherited ? source : from).orElse(null);
   }
 }

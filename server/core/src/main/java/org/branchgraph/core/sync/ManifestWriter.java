@@ -161,12 +161,12 @@ final class ManifestWriter {
 
   private Manifest.Entry.Builder newEntry(int id) {
     withoutBases.add(id);
+    Branch branch = Snapshots.branch(catalog, id);
     Manifest.Entry.Builder entry =
         Manifest.Entry.newBuilder()
-            .setBranch(Runs.identity(Runs.cluster(catalog), Snapshots.branch(catalog, id)));
+            .setBranch(Runs.identity(Runs.cluster(catalog), branch))
+            .setOrigin(Copies.originOf(catalog, branch));
     Copies.Held mirror = Copies.at(catalog, id);
-    return mirror == null
-        ? entry
-        : entry.setOrigin(mirror.copy().getOrigin()).setMirrorOf(mirror.copy().getSource());
+    return mirror == null ? entry : entry.setMirrorOf(mirror.copy().getSource());
   }
 }

@@ -121,7 +121,7 @@ final class Planner {
     bases.forEach(
         (goal, base) -> {
           Branch branch = Snapshots.branch(catalog, base.getBranch());
-          // The receiver could not tell that a damaged one differs from what was merged.
+          // A damaged one may differ from what was merged.
           if (retained.holds(branch, base.getStamp())
               && !RevivedMirrors.isDamaged(branch, base.getStamp())) {
             withAncestors(base.getBranch()).bases.add(base.getStamp());
@@ -222,7 +222,7 @@ final class Planner {
       boolean mayHave =
           branch.getParent() == 0
               || (branch.getForkedAt() < since && SyncPins.everSent(catalog, branch));
-      if (since == 0 || subject.goal == 0 || !mayHave) {
+      if (since == 0 || subject.goal == 0 || !mayHave || log.leftOut(branch, since)) {
         continue;
       } else if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
         throw EXPIRED.because(
@@ -361,13 +361,11 @@ final class Planner {
   private void tellOfLosses(Branch branch, Run.Builder run) {
     Set<Long> others = new TreeSet<>(run.getPredecessorsList());
     run.getDescent().getOwnList().forEach(segment -> others.add(segment.getCluster()));
-    Copy copy = catalog.get(Copies.TABLE, Integer.toString(branch.getId()));
-    if (copy == null) {
+    if (!branch.getMirror()) {
       others.remove(cluster);
       run.putAllGivenUp(Pauses.forRun(pauses.givenUp()));
     }
-    String origin = copy == null ? KnownLosses.ANY_ORIGIN : copy.getOrigin();
-    run.addAllLosses(KnownLosses.forRun(catalog, origin, others));
+    run.addAllLosses(KnownLosses.forRun(catalog, Copies.originOf(catalog, branch), others));
   }
 
   /**
@@ -381,6 +379,10 @@ final class Planner {
         && forkPoint > start(parent)
         && (parent.goal == 0 || forkPoint <= parent.goal)) {
       parent.stops.add(forkPoint);
+      return forkPoint;
+    } else if (RevivedMirrors.isDamaged(parent.branch, forkPoint)) {
+      // Without it, the records that it lacks would pass for the fork's deletions.
+      parent.bases.add(forkPoint);
       return forkPoint;
     }
     return parent.held.headSet(firstStop).stream()

@@ -22,6 +22,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.OldImports;
+import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.compare.Delta;
@@ -121,14 +122,17 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
       Copies.forget(update, copy.layer(), copy.copy());
 
       if (copy.isHidden() && entry.hasMirrorOf()) {
-        // Its own source's next sync goes on from it.
+        // Its own source's next sync goes on from it, unless it may lack records.
+        if (copy.branch().getPublishedList().stream().anyMatch(Published::getDamaged)) {
+          update.put(copy.branch().toBuilder().setIncomplete(true).setWholeUntil(copy.last()));
+        }
         Copy.Builder mirror = copy.copy().toBuilder().clearPredecessors().clearInheritedUntil();
         Copies.add(
             update,
             copy.layer(),
             mirror.setOrigin(entry.getOrigin()).setSource(entry.getMirrorOf()));
       } else if (copy.isHidden()) {
-        update.put(writable(update, copy, settledAt).setDeletedAt(now));
+        update.put(writable(update, copy, entry, settledAt).setDeletedAt(now));
         if (entry.getName().isEmpty()) {
           backup.pin(update, copy);
         }
@@ -136,7 +140,7 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
         String name = backup.nameOf(copy);
         takeName(update, name);
         Branch.Builder branch =
-            writable(update, copy, settledAt)
+            writable(update, copy, entry, settledAt)
                 .setName(name)
                 .setOwner(entry.getOwner())
                 .clearWriters()
@@ -185,11 +189,14 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
     return end == 0 ? 0 : Math.max(1, end - (end > now ? now : entry.getStamp()));
   }
 
-  private static Branch.Builder writable(Catalog.Update update, Copies.Held copy, long settledAt) {
+  private static Branch.Builder writable(
+      Catalog.Update update, Copies.Held copy, Manifest.Entry entry, long settledAt) {
     return copy.branch().toBuilder()
         .setDescent(new Descents(update.unguarded()).of(copy.branch()))
         .setRestoredAt(copy.last())
         .setMirror(false)
+        .setCopiedFrom(entry.getOrigin())
+        .addAllCopied(entry.getOrigin().isEmpty() ? List.of() : copy.branch().getPublishedList())
         .clearPublished()
         .setSettledAt(settledAt);
   }

@@ -21,6 +21,7 @@ import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
+import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
@@ -92,14 +93,23 @@ final class Runs {
   static Run.Builder stopAt(
       CatalogView catalog, Run.Builder run, Collection<Long> stops, long plannedAt) {
     Branch branch = Snapshots.branch(catalog, run.getBranch().getId());
-    if (branch.getMirror()) {
-      run.putAllPlannedAt(SentStamp.plansIn(branch, stops));
-    } else if (plannedAt != 0) {
+    handOn(branch, run.addAllStops(stops));
+    if (!branch.getMirror() && plannedAt != 0) {
       stops.stream()
           .filter(stop -> stop > branch.getRestoredAt())
           .forEach(stop -> run.putPlannedAt(stop, plannedAt));
     }
-    return run.addAllStops(stops);
+    return run;
+  }
+
+  /** Has the run say of its stops what the copy that they are read from knows. */
+  static Run.Builder handOn(Branch copy, Run.Builder run) {
+    List<Long> stops = run.getStopsList();
+    return run.clearPlannedAt()
+        .putAllPlannedAt(SentStamp.plansIn(copy, stops))
+        .clearDamagedStops()
+        .addAllDamagedStops(
+            stops.stream().filter(stop -> RevivedMirrors.isDamaged(copy, stop)).toList());
   }
 
   /** The run with all its chunks yet to come. */

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
@@ -38,6 +39,7 @@ final class SentLog {
   private final Retained retained;
   private final SortedMap<String, Sending> plans;
   private final Supplier<Set<Long>> stops;
+  private final Supplier<Set<Long>> exports;
 
   /** Every plan with a later stamp is on record. */
   private final long completeAfter;
@@ -51,6 +53,12 @@ final class SentLog {
             () ->
                 plans.values().stream()
                     .flatMap(plan -> plan.getStopsList().stream())
+                    .collect(Collectors.toSet()));
+    exports =
+        Suppliers.memoize(
+            () ->
+                SyncPins.exported(catalog).stream()
+                    .map(Snapshot::getStamp)
                     .collect(Collectors.toSet()));
     // The record began with the same data format as remains did.
     long upgradedAt = Figure.REMAINS_SINCE.in(catalog);
@@ -122,6 +130,11 @@ final class SentLog {
         || (plan == null
             ? SyncPins.holdAsLastStop(catalog, branch, stamp)
             : plan.getBranchesList().contains(branch.getId()));
+  }
+
+  /** Whether the export with this stamp is still kept, and did not send the branch. */
+  boolean leftOut(Branch branch, long stamp) {
+    return !sent(branch, stamp) && exports.get().contains(stamp);
   }
 
   /** The merge bases that a partner has once it has the export with this stamp. */

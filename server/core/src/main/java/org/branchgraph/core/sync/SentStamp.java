@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.PublishedStamps;
 
 /**
  * A snapshot's stamp, with that of the plan in which it left the cluster that made it. A tag or a
@@ -23,11 +24,14 @@ record SentStamp(long stamp, long plannedAt) {
 
   /** Earlier releases did not say, but a mirror always ends at the stamp of a plan. */
   static SentStamp in(Branch copy, long stamp) {
-    Published published = Copies.published(copy, stamp);
+    Published published = PublishedStamps.find(copy, stamp);
     if (published == null) {
       return new SentStamp(stamp, 0);
     }
-    boolean ends = !copy.getName().isEmpty() && published.equals(copy.getPublishedList().getLast());
+    boolean ends =
+        copy.getMirror()
+            && !copy.getName().isEmpty()
+            && published.equals(copy.getPublishedList().getLast());
     return ends ? ofPlan(stamp) : new SentStamp(stamp, published.getPlannedAt());
   }
 

@@ -223,12 +223,11 @@ final class Settler {
             .setDirect(true)
             .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
             .addAllBases(owing.copy().getBasesList())
-            .putAllPlannedAt(SentStamp.plansIn(owing.branch(), List.of(owing.last())))
             .addStops(owing.last());
     if (owing.branch().hasDescent()) {
       run.setDescent(owing.branch().getDescent());
     }
-    Arrival arrival = Arrival.of(catalog, origin, run.build());
+    Arrival arrival = Arrival.of(catalog, origin, Runs.handOn(owing.branch(), run).build());
     if (!arrival.isPlaced()) {
       book(List.of(arrival), (bookings, seen) -> bookings.takeOver(seen, mirror.layer()));
       arrival = arrival.in(gateway.catalog().view());

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.branchgraph.pump.Pump;
@@ -22,6 +24,47 @@ class RestoredRescueTest {
   @Test
   void restoredPartnerDoesNotMergeTheLostCommitsAway() {
     mergeOnThePartner(lab -> lab.restoredAs("heir"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void lostCommitsInADeletedMirrorAreNotMergedAwayAfterRestores(int restores) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          loseACommitThatAForkRescues(pair);
+          Site lab = pair.target;
+          lab.client.deleteBranch("origin/main");
+          for (int i = 0; i < restores; i++) {
+            lab = lab.restoredAs("heir" + i);
+          }
+          sync(pair.source, lab, "main", false);
+
+          assertNotMergedAway(lab, "origin/main");
+          sync(lab, pair.source, "rescue", false);
+          new Merges(pair.source).merge("origin/rescue", "main");
+          assertThat(pair.source.graph("main").entities()).containsKeys("lost0", "new0", "own0");
+        });
+  }
+
+  @Test
+  void mirrorThatWasRestoredByNameDoesNotMergeTheLostCommitsAway() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          loseACommitThatAForkRescues(pair);
+          sync(pair.source, pair.target, "main", true);
+          List<ByteString> chunks = new ArrayList<>();
+          Pump.Backup backup =
+              new Pump(pair.target.client.remote(), pair.target.workers)
+                  .backup(List.of("*", "origin/*"), 0, m -> {}, (w, c) -> chunks.add(c.bytes()));
+          Site heir = new Site(pair.world, SimSpec.of(1).named("heir"));
+          heir.restore(chunks, List.of(backup.manifest()));
+
+          assertNotMergedAway(heir, "origin/main");
+        });
   }
 
   @Test

@@ -120,8 +120,132 @@ class RevivedPartnerTest {
         });
   }
 
-  /** Only the study `late` has the lost sync, whose entity the source has since deleted. */
+  @Test
+  void snapshotThatMayHaveLostRecordsIsNoBaseAfterARestore() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          loseASyncThatOneStudyMerged(pair);
+          Site heir = pair.target.restoredAs("heir");
+          sync(pair.source, heir, "", "main");
+
+          assertThat(heir.graph("origin/main")).isEqualTo(pair.source.graph("main"));
+          assertThatThrownBy(() -> History.send(heir, History.request("origin/main", "late")))
+              .hasMessageContaining("no longer stored");
+          History.send(heir, History.request("origin/main", "early"));
+          assertThat(heir.graph("early")).isEqualTo(pair.source.graph("main"));
+        });
+  }
+
+  @Test
+  void restoredCopyThatMayHaveLostRecordsIsNotBuiltOn() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site heir = new Site(pair.world, SimSpec.of(1).named("heir"));
+          loseASyncThatOneStudyMerged(pair, () -> pair.target.restoreInto(heir));
+
+          sync(pair.source, heir, "", "main");
+
+          assertThat(heir.graph("origin/main")).isEqualTo(pair.source.graph("main"));
+        });
+  }
+
+  @Test
+  void snapshotThatMayHaveLostRecordsIsNoBaseWhereAForkOfItWasSent() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          loseASyncThatOneStudyMerged(pair, () -> forkMirror(pair));
+          Site third = new Site(pair.world, SimSpec.of(1).named("third"));
+          sync(pair.target, third, "lab", "last", "late");
+          sync(pair.source, third, "", "main");
+          third.branch("lab/late").fork("review");
+
+          assertThatThrownBy(() -> History.send(third, History.request("origin/main", "review")))
+              .hasMessageContaining("no longer stored");
+        });
+  }
+
+  @Test
+  void snapshotThatMayHaveLostRecordsIsNoBaseAtHomeThoughAForkOfItCameToo() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          loseASyncThatOneStudyMerged(pair, () -> forkMirror(pair));
+          pair.target.populate("late", "gauge", 1);
+          sync(pair.target, pair.source, "lab", "last", "late");
+
+          History.send(pair.source, History.request("lab/late", "main"));
+
+          assertThat(pair.source.graph("main").entities())
+              .containsKey("gauge0")
+              .doesNotContainKey("dam0");
+        });
+  }
+
+  @Test
+  void recordsThatAForkLacksAreNotItsDeletions() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site home = pair.source;
+          loseASyncThatOneStudyMerged(pair, () -> forkMirror(pair));
+          assertThat(pair.target.graph("last").entities()).doesNotContainKey("lock0");
+          pair.target.populate("last", "gauge", 1);
+          sync(pair.target, home, "lab", "last");
+          home.branch("lab/last").fork("review");
+
+          History.send(home, History.request("main", "review"));
+          History.send(home, History.request("review", "main"));
+
+          assertThat(home.graph("main").entities()).containsKeys("lock0", "gauge0");
+        });
+  }
+
+  @Test
+  void forkThatLacksRecordsIsMergedIntoAnOlderStudyOnlyOnceItHasThem() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site lab = pair.target;
+          loseASyncThatOneStudyMerged(pair, () -> forkMirror(pair));
+          lab.populate("last", "gauge", 1);
+
+          assertThatThrownBy(() -> History.send(lab, History.request("last", "early")))
+              .hasMessageContaining("merge it into the source first");
+          assertThatThrownBy(() -> History.send(lab, History.request("late", "last")))
+              .hasMessageContaining("merge it into the target first");
+          mergeMirrorInto(pair, "last");
+          History.send(lab, History.request("last", "early"));
+
+          assertThat(lab.graph("early").entities())
+              .containsKeys("lock0", "gauge0")
+              .doesNotContainKey("dam0");
+        });
+  }
+
+  private static void forkMirror(Pair pair) {
+    pair.target.branch("origin/main").fork("last");
+  }
+
+  private static void sync(Site from, Site to, String origin, String... branches) {
+    new Pump(from.client.remote(), from.workers)
+        .sync(to.client.remote(), origin, List.of(branches), 0, moved -> {});
+  }
+
   private static void loseASyncThatOneStudyMerged(Pair pair) {
+    loseASyncThatOneStudyMerged(pair, () -> {});
+  }
+
+  /** Only the study `late` has the lost sync, whose entity the source has since deleted. */
+  private static void loseASyncThatOneStudyMerged(Pair pair, Runnable whileDamaged) {
     pair.source.populate("main", "r", 3);
     pair.sync(0, "main");
     // Only the mirror's shard is to lose anything.
@@ -137,6 +261,7 @@ class RevivedPartnerTest {
     pair.sync(0, "main");
     mergeMirrorInto(pair, "early");
     pair.source.populate("main", "dam", 1);
+    pair.source.populate("main", "lock", 1);
     loseAtPartner(
         pair,
         false,
@@ -145,6 +270,7 @@ class RevivedPartnerTest {
           mergeMirrorInto(pair, "late");
         });
     assertThat(pair.target.graph("late").entities()).containsKey("dam0");
+    whileDamaged.run();
     pair.source.remove("main", "dam0");
     pair.sync(0, "main");
   }

@@ -173,6 +173,27 @@ class SetOrderTest {
   }
 
   @Test
+  void branchThatAnEarlierExportLackedIsSentWholeAfterRetentionToo() {
+    Pair.play(
+        1,
+        SimSpec.of(1).withRetention(5000),
+        pair -> {
+          Site home = pair.source;
+          long past = home.populate("main", "r", 3);
+          home.tag("main", "survey", past);
+          Pair.Export monday = pair.export(0, 0, "*");
+          home.branch("main").forkAt("wet", past);
+          home.remove("wet", "r0");
+          pair.pump.backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> {});
+          home.age();
+
+          assertThat(pair.apply(monday.chunks())).isEmpty();
+          assertThat(pair.apply(pair.export(monday.stamp(), 0, "*").chunks())).isEmpty();
+          pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @Test
   void syncThatWaitsBehindAnAbandonedOneGoesOnWhereItStoppedAndErasesTheOther() {
     Pair.play(
         2,

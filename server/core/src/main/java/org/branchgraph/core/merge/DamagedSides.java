@@ -1,0 +1,75 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.RevivedMirrors;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.sync.Descents;
+import org.branchgraph.core.sync.GlobalBranch;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/**
+ * The sides of a merge that stand on a snapshot from which a revival may have taken records. Such a
+ * side lacks them until it merges a later snapshot of that branch, and has not deleted them.
+ */
+final class DamagedSides {
+  private final CatalogView catalog;
+  private final Descents descents;
+  private final Map<GlobalBranch, Long> offered;
+  private final Map<GlobalBranch, Long> held;
+  private final Optional<Layer> ofSource;
+  private final Optional<Layer> ofTarget;
+
+  DamagedSides(
+      CatalogView catalog,
+      View source,
+      Map<GlobalBranch, Long> offered,
+      View target,
+      Map<GlobalBranch, Long> held) {
+    this.catalog = catalog;
+    this.offered = offered;
+    this.held = held;
+    descents = new Descents(catalog);
+    ofSource = damageIn(source, offered);
+    ofTarget = damageIn(target, held);
+  }
+
+  List<Layer> layers() {
+    return Stream.concat(ofSource.stream(), ofTarget.stream()).toList();
+  }
+
+  /** Refuses a merge after which the target's stamps would not tell whether it has the records. */
+  void requireTraceable(String wayOut) {
+    boolean spreads = ofSource.filter(layer -> reached(held, layer) <= layer.stamp()).isPresent();
+    boolean mends = ofTarget.filter(layer -> reached(offered, layer) == layer.stamp()).isPresent();
+    if ((spreads || mends) && !ofSource.map(this::name).equals(ofTarget.map(this::name))) {
+      throw EXPIRED.because(
+          "the %s stands on a mirror that may have lost records in a revival; sync that mirror again and merge it into the %1$s first%s"
+              .formatted(spreads ? "source" : "target", wayOut));
+    }
+  }
+
+  /** The uppermost snapshot includes those below it. */
+  private Optional<Layer> damageIn(View side, Map<GlobalBranch, Long> holds) {
+    return side.layers().stream()
+        .filter(
+            layer -> RevivedMirrors.isDamaged(Snapshots.branch(catalog, layer.id()), layer.stamp()))
+        .findFirst()
+        .filter(layer -> reached(holds, layer) <= layer.stamp());
+  }
+
+  private long reached(Map<GlobalBranch, Long> holds, Layer layer) {
+    return holds.getOrDefault(GlobalBranch.of(name(layer)), 0L);
+  }
+
+  private GlobalSnapshot name(Layer layer) {
+    return descents.name(layer.id(), layer.stamp());
+  }
+}
