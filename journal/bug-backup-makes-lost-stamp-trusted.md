@@ -9,7 +9,9 @@
 **Fix.** Each stop travels with the stamp of the plan in which it left the cluster that made it (`SentStamp`), and copies keep and hand on that stamp. Users cannot choose a plan's stamp, so two histories never share one.
 A snapshot is lost if its plan is not of this history, and it is later than the last plan that both had. Planning, merges and the partner's choice of a copy to build on all go by that.
 
-Copies from earlier releases have no such stamp. A mirror's last stamp is its own plan, and the others are judged by the record of stops as before. That record now leaves out the stops of copies, and those of a backup that lie in a pause.
+Copies from earlier releases have no such stamp. A mirror's last stamp is its own plan, and the others are judged by the record of stops as before. That record now leaves out the stops of copies, and a backup's tags and bases that lie in a pause.
+Leaving out a backup's fork points too was wrong: a study of a scenario that only a backup had sent passed for lost, and was refused once that scenario was gone.
+The plan's stamp also ends the same false refusal for a fork point from before the first sync that has left the record.
 
 **Cost.** About 22 bytes for each stop in each chunk, and 10 for each stamp of a copy in the catalog. The fields are new, and the formats the same. A fork point from an earlier release that lies in a pause is no longer built on once it has left the record,
 so another fork of it travels as a difference. Left over is a fork point that an earlier release sent from a lost history, and at which this history forks again and syncs, before the partner has heard of the loss.

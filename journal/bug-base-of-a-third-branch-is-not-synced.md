@@ -12,4 +12,10 @@ Each chunk lists its run's bases, at about 30 bytes each. Exports now stop at me
 **Still open.** A fork that is first sent after its parent's mirror has passed the fork point travels as a difference from a later stamp, so the fork point is on no partner. A layer cannot be built on a later stamp than its own,
 so sending it would often take the parent's whole state, which `SyncTest.forkFromBeforeTheLastSyncTravelsAsADifference` forbids. A partner's backup also lacks such a fork point where only a hidden copy has it.
 
+Three ways out were weighed later, and none was built:
+
+- Sending the fork point on top of an earlier stamp costs nothing more. But both sides mostly have such a stamp only within retention, when a direct sync has stopped at the fork point anyway.
+- Sending it once the partner has forked that mirror would end the refusal after one more sync. That sync would carry the parent's whole state unasked, also for a study that is never merged there.
+- A layer that undoes the later stamp's changes would be small. Its versions would have false stamps, which merges read, so a refusal could become a wrong answer.
+
 **Tests.** `MergeBaseKeepingTest`. `forkThatTheMirrorOfItsParentHasPassedMergesWithThatMirror` is marked as expected to fail.

@@ -12,6 +12,12 @@ It breaks the rule that a snapshot holds exactly the commits up to its stamp: th
 So the fork's stamps must be ahead, and the partner's others can stay behind only if each line of forks has a time of its own. A shard closes one stamp for all of its branches, so that would be an offset,
 applied to every stamp that enters or leaves a mirror or a fork of one: in calls, sync files, backups, tags and the bases of merges. It was not built.
 
+**The attempt.** A model then built the third way in the simulation. A fork of a mirror that is ahead starts at the partner's own time, and names its parent's stamp in a second field. Nothing leaps.
+The marked test passed, and so did reads, commits, `check` and a merge of the mirror into the fork. But the fork could be neither synced home nor backed up: "a run's stamps must rise from its base". That fails the whole cluster's backup, which is worse than the bug, so it was dropped.
+
+The rule is no mere check. A copy's layer is unborn up to the stamp of its base, and home tells which of a study's commits it holds by one rising line of stamps through all its ancestors.
+Home and a restored cluster would need the second stamp too, in a new format of sync files, and merges another order. Leaping only at the first sync or backup comes too late, since the fork's commits have their stamps by then.
+
 On real processes with a source 25 s fast, `main` was stamped 23.6 s ahead after the fork. Reads at the present time and at that stamp, `digest`, `history` and a merge were all right.
 
 **Test.** `ForeignClockTest.aForkOfAMirrorLeavesThePartnersOwnStampsAlone`, marked as expected to fail.

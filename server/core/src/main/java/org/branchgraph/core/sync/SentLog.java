@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Manifest;
@@ -72,12 +73,18 @@ final class SentLog {
     Sending same = update.get(TABLE, key(stamp));
     Sending.Builder sending = same == null ? Sending.newBuilder() : same.toBuilder();
     Set<Long> stops = new TreeSet<>(Set.of(stamp));
+    Retained retained = new Retained(update.unguarded());
     for (SyncPlan.Wave wave : plan.getWavesList()) {
       for (Run run : Lists.transform(wave.getRunsList(), UnfinishedRun::getRun)) {
         // Copies have another history's stamps, and so may a backup's tags.
-        if (!Snapshots.branch(update.unguarded(), run.getBranch().getId()).getMirror()) {
+        Branch branch = Snapshots.branch(update.unguarded(), run.getBranch().getId());
+        if (!branch.getMirror()) {
           run.getStopsList().stream()
-              .filter(stop -> !run.getOfBackup() || !pauses.includes(stop))
+              .filter(
+                  stop ->
+                      !run.getOfBackup()
+                          || !pauses.includes(stop)
+                          || retained.forkPoints(branch).contains(stop))
               .forEach(stops::add);
         }
         for (Manifest.Base base : run.getDirect() ? List.<Manifest.Base>of() : run.getBasesList()) {
@@ -117,10 +124,12 @@ final class SentLog {
 
   /** Whether a partner's copy of the branch at this stamp is known to be what this cluster has. */
   boolean vouchesFor(Branch branch, SentStamp sent, Pauses pauses) {
-    long stamp = sent.stamp();
     return branch.getMirror()
-        || (!denies(sent, pauses)
-            && (stops.get().contains(stamp) || retained.isPinned(branch, stamp)));
+        || (!denies(sent, pauses) && (isOnRecord(sent) || retained.isPinned(branch, sent.stamp())));
+  }
+
+  private boolean isOnRecord(SentStamp sent) {
+    return plans.containsKey(key(sent.plannedAt())) || stops.get().contains(sent.stamp());
   }
 
   /** Whether the plan with this stamp is known to have sent the branch. */
@@ -147,7 +156,7 @@ final class SentLog {
   boolean denies(SentStamp sent, Pauses pauses) {
     long stamp = sent.stamp();
     return LostCommits.mayBeIn(catalog, stamp)
-        || (stamp > completeAfter && !stops.get().contains(stamp))
+        || (stamp > completeAfter && !isOnRecord(sent))
         || isOfUnknownPlan(sent)
         || (sent.rangeIn(pauses.givenUp()).isPresent()
             && (sent.plannedAt() != 0 || !stops.get().contains(stamp)));
@@ -166,10 +175,11 @@ final class SentLog {
    * only the branch's pins vouch for a stamp.
    */
   boolean disowns(@Nullable Branch branch, SentStamp sent, Pauses pauses) {
-    long stamp = sent.stamp();
+    LongPredicate unseen = stamp -> pauses.includes(stamp) || stamp > lastStamp();
     return denies(sent, pauses)
         || (branch != null
-            && (pauses.includes(stamp) || stamp > lastStamp())
+            && unseen.test(sent.stamp())
+            && (sent.plannedAt() == 0 || unseen.test(sent.plannedAt()))
             && !vouchesFor(branch, sent, pauses));
   }
 

@@ -3,12 +3,15 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stamp of a lost history stays lost, whatever this history sends later. */
@@ -73,6 +76,39 @@ class LostStampTest {
           assertTakenOverOnlyWhenTold(pair);
           bringRescueHome(pair);
           assertRescued(pair);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 130"})
+  void forkPointThatOnlyABackupHasSentIsNotLost(boolean restored, int otherPlans) {
+    Pair.play(
+        1,
+        SimSpec.of(1).withRetention(5000),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 1);
+          home.branch("main").fork("wet");
+          home.populate("wet", "w", 1);
+          if (restored) {
+            home.restoreInto(pair.target);
+          } else {
+            List<ByteString> chunks = new ArrayList<>();
+            pair.pump.backup(List.of("*"), 0, moved -> {}, (wave, c) -> chunks.add(c.bytes()));
+            assertThat(pair.apply(chunks)).isEmpty();
+          }
+          pair.target.branch(restored ? "wet" : "origin/wet").fork("rescue");
+          home.client.deleteBranch("wet");
+          for (int i = 0; i < otherPlans; i++) {
+            pair.export(0, 0, "main");
+          }
+          home.forgetPartners();
+          home.age();
+
+          bringRescueHome(pair);
+          new Merges(home).merge("origin/rescue", "main");
+
+          assertThat(home.graph("main").entities()).containsOnlyKeys("root", "r0", "w0");
         });
   }
 
