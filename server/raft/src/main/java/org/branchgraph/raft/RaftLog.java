@@ -186,7 +186,7 @@ public final class RaftLog implements ReplicatedLog {
     return member.raft();
   }
 
-  @VisibleForTesting
+  @Override
   public boolean isStopped() {
     return member.isStopped();
   }

@@ -59,6 +59,10 @@ final class Census {
       return reports.containsKey(member);
     }
 
+    boolean isErased(Member member) {
+      return reports.getOrDefault(member, ReplicaReport.getDefaultInstance()).getErased();
+    }
+
     private boolean isCaughtUp(Member member) {
       ReplicaReport report = reports.get(member);
       return report != null && report.getServing() && !leading.getLaggingList().contains(member);

@@ -50,7 +50,13 @@ final class Repairs {
             .findFirst()
             .orElse(null);
     boolean spare = group.isWhole() || (troubled != null && group.behind().contains(troubled));
-    if (members.size() > wanted && spare) {
+    Member erased = members.stream().filter(group::isErased).findFirst().orElse(null);
+    if (erased != null) {
+      plan.decide(
+          group,
+          "Taking an erased member off " + Groups.name(group.id()),
+          update -> Changes.beginRemoval(update, group.row, erased));
+    } else if (members.size() > wanted && spare) {
       Member surplus = troubled == null ? members.getLast() : troubled;
       plan.decide(
           group,

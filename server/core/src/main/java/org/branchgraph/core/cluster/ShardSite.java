@@ -127,7 +127,7 @@ final class ShardSite implements Site {
   private ReplicaReport.Builder report(Replica replica, Rules rules) {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setGroup(replica.id());
     if (!replica.hasState()) {
-      return report;
+      return report.setErased(replica.log().isStopped());
     }
     ReplicaStatus status = replica.status(0);
     Meter meter = sample(replica);

@@ -77,6 +77,9 @@ public interface ReplicatedLog {
    */
   Promise<List<Member>> takeLeave();
 
+  /** A member that has once been erased is stopped from the start, and never takes part again. */
+  boolean isStopped();
+
   /** Stops this member and erases its log. The machine gets no further calls. */
   Promise<Done> destroy();
 }

@@ -17,7 +17,10 @@ public final class Refounding {
     byte[] stored = Invariants.present(store.get(Column.META, key), "a survivor's state");
     Progress.Builder next = Protos.parse(Progress.parser(), stored).toBuilder();
     next.setAppliedIndex(Epochs.startOfNext(next.getAppliedIndex()));
-    next.getShardBuilder().clearMembers().addAllMembers(group.getMembersList());
+    next.getShardBuilder()
+        .setRevival(group.getRevival())
+        .clearMembers()
+        .addAllMembers(group.getMembersList());
     Batch batch = new Batch();
     batch.put(Column.META, key, next.build().toByteArray());
     store.write(batch);

@@ -103,7 +103,7 @@ public final class Router {
 
     long term;
 
-    /** The shard's revival, since terms compare only within one. */
+    /** The revival that the term is of. A rival one's terms may be lower. */
     long revival;
 
     long heardNanos;
@@ -463,8 +463,7 @@ public final class Router {
   }
 
   private List<Promise<ReplicaStatus>> probeAll(int shard, Route route, Promise<Done> found) {
-    if (catalog.view().shard(shard) instanceof Shard row && row.getRevival() != route.revival) {
-      route.revival = row.getRevival();
+    if (route.revival != listedRevival(shard)) {
       route.term = 0;
     }
     List<String> nodes = members(shard);
@@ -499,9 +498,16 @@ public final class Router {
     }
     route.leader = node;
     route.term = status.getTerm();
+    // Releases up to 0.3.1 left no number in the shard's state.
+    long revival = status.getShard().getRevival();
+    route.revival = revival != 0 ? revival : listedRevival(status.getShard().getId());
 
     route.heardNanos = lane.nanos();
     return true;
+  }
+
+  private long listedRevival(int shard) {
+    return catalog.view().shard(shard) instanceof Shard row ? row.getRevival() : 0;
   }
 
   private boolean isTrusted(Route route) {

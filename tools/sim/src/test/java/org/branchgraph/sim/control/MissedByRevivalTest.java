@@ -103,6 +103,34 @@ class MissedByRevivalTest {
   }
 
   @Test
+  void gatewaysFollowWhicheverHistoryOfAShardIsConfirmed() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(6));
+          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
+          List<SimNode> others = allBut(cluster.nodes(), members);
+          List<SimNode> gone = others.subList(1, 3);
+          lose(cluster, members.get(0), concat(members.subList(1, 3), gone));
+          reviveAgain(cluster, members.get(1), List.of(members.get(0), members.get(2)));
+
+          // The first history serves, and is down again before the catalog has confirmed it.
+          List<SimNode> first = List.of(others.getFirst(), members.getFirst());
+          List<Runnable> feeds = first.stream().map(cluster::starveOfCatalog).toList();
+          first.forEach(SimNode::start);
+          SimBranch main = cluster.client(members.get(1)).branch("main");
+          assertThat(Checks.entities(main)).isEqualTo(ENTITIES + 1);
+          first.forEach(SimNode::crash);
+          feeds.forEach(Runnable::run);
+          gone.forEach(SimNode::start);
+          world.sleep(20_000);
+          cluster.nodes().forEach(SimNode::start);
+
+          assertWholeAndWritable(cluster);
+        });
+  }
+
+  @Test
   void newForksDoNotGetTheRecordsOfThoseThatTheCatalogLost() {
     Seeds.run(
         3,
