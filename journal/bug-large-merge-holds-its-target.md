@@ -13,7 +13,10 @@ Stages were made for tombstones. They now hold content, their pages keep a read'
 
 **Other ways.** An ordinary staged commit would have had to pass the freeze, and would have made a second kind of decision for the janitor to recover.
 
-**Still open.** A merge that the target's commits have spoilt twice freezes the target for its third comparison and its copy, since it could otherwise starve. It would have to decide again only what those commits touched, and the search for cuts is not local.
+**A busy prop.** The likeliest commit to overtake a merge again and again writes a prop that both sides have changed. While the base, the source and the target have three different values, the preference settles it in the same way whatever the
+target's is. `Disputes` checks that, so such a commit no longer spoils the outcome. The conflict is listed with the target's last value, so the receipt is staged last: a stage takes no key twice, since a late copy of the first call could win. That adds one call to every freeze, and a read on each side for such an entity.
+
+**Still open.** A merge that the target's commits have spoilt twice in other ways freezes the target for its third comparison and its copy, since it could otherwise starve. It would have to decide again only what those commits touched, and the search for cuts is not local.
 Without room for the stage it also copies under the freeze.
 
-**Test.** `MergeProgressTest.targetOfALargeMergeTakesCommitsMeanwhile` and `StagedMergeTest`. `MergeProgressTest.targetThatKeepsOvertakingALargeMergeTakesCommitsMeanwhile` is marked as expected to fail.
+**Test.** `MergeProgressTest.targetOfALargeMergeTakesCommitsMeanwhile` and `StagedMergeTest`. For the busy prop, `MergeProgressTest.targetThatKeepsOvertaking…` and `OvertakenMergeTest.aPropInConflict…`. `MergeProgressTest.soDoesOneThatKeepsMakingNewConflicts` is marked as expected to fail.

@@ -75,6 +75,14 @@ final class Conflicts {
     add("prop", id, name, Lists.transform(sides, Conflicts::text));
   }
 
+  /** Gives a prop's conflict, if it is listed, the value that the target has by now. */
+  void restateProp(String id, String name, Value inTarget) {
+    result.getConflictsBuilderList().stream()
+        .filter(each -> each.getKind().equals("prop"))
+        .filter(each -> each.getId().equals(id) && each.getName().equals(name))
+        .forEach(each -> each.setTarget(brief(text(inTarget))));
+  }
+
   void content(String id, List<EntityState> sides) {
     add("content", id, "", Lists.transform(sides, Conflicts::content));
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeProgress;
@@ -73,12 +74,24 @@ final class Landing {
   /**
    * Gives the target's shards the spool while they still take commits, so that the freeze need not
    * last for a copy. If they lose it, the spool is copied after all.
+   *
+   * @param last the key of a record that may still change, which is left for {@link #stageLast}
    */
-  void stage(Spool spool) {
+  void stage(Spool spool, ByteString last) {
     StagedCommit commit = gateway.transactions().stage(target, false);
     staged = commit;
-    copy(spool, records -> records.forEach(commit::write));
+    copy(
+        spool,
+        records ->
+            records.stream().filter(each -> !each.getKey().equals(last)).forEach(commit::write));
     commit.flush();
+  }
+
+  void stageLast(Version record) {
+    if (staged != null) {
+      staged.write(record);
+      staged.flush();
+    }
   }
 
   /** Discards what was staged, unless it is part of the target by now. */

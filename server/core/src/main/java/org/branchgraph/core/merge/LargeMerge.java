@@ -1,8 +1,11 @@
 package org.branchgraph.core.merge;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -159,16 +162,22 @@ final class LargeMerge {
     if (noRoom != null) {
       throw noRoom;
     }
-    stage(spool);
+    stage(spool, merge.receipt(result).getKey());
     if (!catchUp(merge, spool)) {
       return null;
     }
-    landing.commit(caller, result, settledAt);
+    MergeResult restated = merge.restated(result);
+    Version receipt = merge.receipt(restated);
+    if (!restated.equals(result)) {
+      settledAt = spool.replace(receipt);
+    }
+    stageIfPossible(() -> landing.stageLast(receipt));
+    landing.commit(caller, restated, settledAt);
     return merge;
   }
 
   /** It takes room for a third copy, and gains nothing if the target is frozen already. */
-  private void stage(Spool spool) {
+  private void stage(Spool spool, ByteString receipt) {
     Job job = driver.job();
     CatalogView view = gateway.catalog().view();
     if (job.getEpoch() != 0
@@ -176,8 +185,12 @@ final class LargeMerge {
             != null) {
       return;
     }
+    stageIfPossible(() -> landing.stage(spool, receipt));
+  }
+
+  private void stageIfPossible(Runnable staging) {
     try {
-      landing.stage(spool);
+      staging.run();
     } catch (Failure failure) {
       // A shard has split, or has not heard from this node for long.
       if (failure.kind() != Failure.Kind.CONFLICT) {
@@ -229,12 +242,25 @@ final class LargeMerge {
     Delta delta = new Delta(gateway, targetAt(checked), later, Part::isMerged).withRemains();
     Predicate<ChangePage> bears =
         page ->
-            spool.touches(page.list().stream().flatMap(LargeMerge::affected).distinct().toList())
+            touches(page, later, merge, spool)
                 || overfills(page, later, merge, spool)
                 || merge.cutsOffWith(page, later, spool);
     boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));
     checked = stamp;
     return holds;
+  }
+
+  /** A prop that stays in conflict has no bearing, unless the merge rests on all of its entity. */
+  private static boolean touches(ChangePage page, View later, Merge merge, Spool spool) {
+    List<Span> affected = page.list().stream().flatMap(LargeMerge::affected).distinct().toList();
+    if (!spool.touches(affected)) {
+      return false;
+    }
+    List<ByteString> props =
+        page.list().stream().filter(each -> each.part() == Part.PROP).map(Change::key).toList();
+    Set<Span> settled =
+        merge.lastingDisputes(spool.touched(props), later).stream().map(Spans::of).collect(toSet());
+    return spool.touches(affected.stream().filter(span -> !settled.contains(span)).toList());
   }
 
   /** Each side's props may be within the limits, and not both together. */

@@ -69,6 +69,8 @@ final class Merge {
   private long hashesDone;
   private @Nullable MergeResult earlier;
 
+  private @Nullable Disputes disputes;
+
   /** Set if the merge removes a link or releases an entity. */
   private @Nullable Sides cutting;
 
@@ -191,6 +193,23 @@ final class Merge {
             cutting.withTarget(side(() -> later)), outcome, cuts -> cuts.mayLoseBy(changes));
   }
 
+  /** See {@link Disputes#lasting}. */
+  Set<ByteString> lastingDisputes(Set<ByteString> props, View later) {
+    return disputes == null ? Set.of() : disputes.lasting(props, side(() -> later));
+  }
+
+  /** The result, with the values that its disputes have come to. */
+  MergeResult restated(MergeResult result) {
+    return result.toBuilder()
+        .clearConflicts()
+        .addAllConflicts(conflicts.result().getConflictsList())
+        .build();
+  }
+
+  Version receipt(MergeResult result) {
+    return Receipts.of(from.getBranch(), request.getRequestId(), result);
+  }
+
   /** Whether any of the entities would have too many props, with the outcome on a later target. */
   boolean overfillsAny(List<String> ids, View later, Outcome outcome) {
     return Iterators.any(
@@ -253,6 +272,7 @@ final class Merge {
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
     Sides sides =
         new Sides(bases, inSource.side(), inTarget.side(), inSource, inTarget, request.getPrefer());
+    disputes = new Disputes(sides, conflicts);
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
     View forkPoint = views.getFirst();

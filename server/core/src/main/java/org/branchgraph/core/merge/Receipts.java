@@ -22,12 +22,13 @@ final class Receipts {
   /** Far longer than any client goes on trying. */
   static final long LIFETIME = 600 * Stamps.SECOND;
 
-  private final String name;
+  private final int source;
   private final List<Version> stored;
 
   Receipts(Side target, int source) {
-    name = nameFor(source);
-    stored = target.read(List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED, name)))).getFirst();
+    this.source = source;
+    stored =
+        target.read(List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED, nameFor(source))))).getFirst();
   }
 
   private static String nameFor(int source) {
@@ -41,7 +42,7 @@ final class Receipts {
 
   @Nullable MergeResult find(long requestId) {
     for (Version receipt : stored) {
-      if (receipt.getKey().equals(key(requestId))) {
+      if (receipt.getKey().equals(key(source, requestId))) {
         MergeResult result = Protos.parse(MergeResult.parser(), receipt.getValue());
         return result.toBuilder().setStamp(receipt.getStamp()).build();
       }
@@ -52,14 +53,18 @@ final class Receipts {
   /** The records that add one receipt and remove those that nobody will ask for. */
   List<Version> issue(long requestId, MergeResult result, Ages ages) {
     return Stream.concat(
-            Stream.of(Records.of(key(requestId), result)),
+            Stream.of(of(source, requestId, result)),
             stored.stream()
                 .filter(old -> old.getStamp() < ages.ago(LIFETIME))
                 .map(old -> Records.tombstone(old.getKey())))
         .toList();
   }
 
-  private ByteString key(long requestId) {
-    return Keys.of(Keys.ROOT, Part.MERGED, name, Long.toHexString(requestId));
+  static Version of(int source, long requestId, MergeResult result) {
+    return Records.of(key(source, requestId), result);
+  }
+
+  private static ByteString key(int source, long requestId) {
+    return Keys.of(Keys.ROOT, Part.MERGED, nameFor(source), Long.toHexString(requestId));
   }
 }

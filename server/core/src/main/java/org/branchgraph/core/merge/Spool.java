@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
@@ -86,13 +87,24 @@ final class Spool implements Outcome {
 
   @Override
   public Side written() {
-    stamp = Math.min(stamp + 1, LAST);
+    advance();
     return (spans, limit, content) -> {
       if (!buffer.isEmpty()) {
         flush();
       }
       return read(stored().spec(limit, content).setSince(KEPT), spans);
     };
+  }
+
+  /** Writes over a record that was flushed, and returns as {@link #flush} does. */
+  long replace(Version record) {
+    advance();
+    write(record);
+    return flush();
+  }
+
+  private void advance() {
+    stamp = Math.min(stamp + 1, LAST);
   }
 
   private void add(Version version) {
@@ -131,6 +143,12 @@ final class Spool implements Outcome {
       }
     }
     return false;
+  }
+
+  /** Those of the records that the merge writes, or depends on. */
+  Set<ByteString> touched(List<ByteString> keys) {
+    Side all = (spans, limit, content) -> read(stored().spec(limit, content), spans);
+    return all.newest(keys).keySet();
   }
 
   /** Hands over the records, and reports the share of the keys that each page covered. */

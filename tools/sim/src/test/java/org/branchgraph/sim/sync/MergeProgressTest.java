@@ -1,13 +1,19 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.merge.Ending;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -16,6 +22,8 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge ends, whatever goes on beside it. */
@@ -127,27 +135,63 @@ class MergeProgressTest {
         });
   }
 
-  @Test
-  @ExpectedToFail("a large merge that was overtaken twice holds its target while it is made again")
-  void targetThatKeepsOvertakingALargeMergeTakesCommitsMeanwhile() {
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "TARGET"})
+  void targetThatKeepsOvertakingALargeMergeTakesCommitsMeanwhile(Side prefer) {
     Site.play(
         1,
         site -> {
-          site.populate("main", "r", 1000);
-          site.branch("main")
-              .fork("study")
-              .write(
-                  tx -> IntStream.range(0, 1000).forEach(i -> tx.set("r" + i, Map.of("flow", -1))));
-          site.world.network().setDelay(1, 100);
-          Merges merges = new Merges(site);
-          var request = merges.request("study", "main").setPieceRecords(2).setPrefer(Side.TARGET);
-          Promise<MergeResult> merge = site.world.lane().spawn(() -> merges.run(request));
-          while (!merge.isDone()) {
-            SimTransaction tx = site.branch("main").weak();
-            tx.set("r0", Map.of("flow", site.world.millis()));
-            tx.commit();
-            site.world.sleep(1000);
-          }
+          Overtaken merge =
+              overtake(site, prefer, tx -> tx.set("r0", Map.of("flow", site.world.millis())));
+
+          long stamp = merge.result().getStamp();
+          long before = site.branch("main").at(stamp - 1).number("r0", "flow");
+          assertThat(merge.result().getConflictsList())
+              .extracting(MergeConflict::getId, MergeConflict::getTarget)
+              .containsExactly(tuple("r0", Long.toString(before)));
+          assertThat(site.branch("main").at(stamp).number("r0", "flow"))
+              .isEqualTo(prefer == Side.SOURCE ? -1 : before);
+          assertThat(site.branch("main").at(stamp).number("r1", "flow")).isEqualTo(-1);
+          // Without the catalog's row, the receipt in the target answers.
+          String id = Long.toHexString(merge.request().getRequestId());
+          site.changeCatalog(update -> update.remove(new Table<>("merged", Ending.parser()), id));
+          assertThat(new Merges(site).run(merge.request().setPieceRecords(0)))
+              .isEqualTo(merge.result());
         });
+  }
+
+  @Test
+  @ExpectedToFail("a large merge that was overtaken twice holds its target while it is made again")
+  void soDoesOneThatKeepsMakingNewConflicts() {
+    Site.play(
+        1,
+        site -> {
+          AtomicInteger next = new AtomicInteger();
+          overtake(
+              site,
+              Side.TARGET,
+              tx -> tx.set("r" + next.getAndIncrement() % 1000, Map.of("flow", -2)));
+        });
+  }
+
+  private record Overtaken(MergeRequest.Builder request, MergeResult result) {}
+
+  /** Commits the edit to the target every second, and fails if that is refused. */
+  private static Overtaken overtake(Site site, Side prefer, Consumer<SimTransaction> edit) {
+    site.populate("main", "r", 1000);
+    site.branch("main")
+        .fork("study")
+        .write(tx -> IntStream.range(0, 1000).forEach(i -> tx.set("r" + i, Map.of("flow", -1))));
+    site.world.network().setDelay(1, 100);
+    Merges merges = new Merges(site);
+    var request = merges.request("study", "main").setPieceRecords(2).setPrefer(prefer);
+    Promise<MergeResult> merge = site.world.lane().spawn(() -> merges.run(request));
+    while (!merge.isDone()) {
+      SimTransaction tx = site.branch("main").weak();
+      edit.accept(tx);
+      tx.commit();
+      site.world.sleep(1000);
+    }
+    return new Overtaken(request, merge.await());
   }
 }

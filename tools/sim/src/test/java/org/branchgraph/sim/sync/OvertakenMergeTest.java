@@ -7,8 +7,13 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The target adds something during a merge, which would have stopped had it come before. */
 class OvertakenMergeTest {
@@ -51,6 +56,34 @@ class OvertakenMergeTest {
           wet.write(tx -> tx.set("a", props("wet")));
         },
         tx -> tx.set("a", props("dry")));
+  }
+
+  /** The base has 0, the source 1 and the target 2, so the values end the conflict or keep it. */
+  @ParameterizedTest
+  @CsvSource({"TARGET,0,1,0", "TARGET,1,1,0", "TARGET,3,3,1", "SOURCE,0,1,0", "SOURCE,3,1,1"})
+  void aPropInConflictIsJudgedByItsLastValue(Side prefer, int last, int merged, int conflicts) {
+    Site.play(
+        16,
+        site -> {
+          Merges merges = new Merges(site);
+          site.populate("main", "r", 4);
+          SimBranch main = site.branch("main");
+          main.fork("wet")
+              .write(tx -> IntStream.range(0, 4).forEach(i -> tx.set("r" + i, Map.of("flow", 1))));
+          main.write(tx -> tx.set("r0", Map.of("flow", 2)));
+          var request = merges.request("wet", "main").setPieceRecords(1).setPrefer(prefer);
+          var merging = site.world.lane().spawn(() -> merges.run(request));
+          site.world.sleep(site.world.random().nextInt(200));
+
+          long setAt = main.write(tx -> tx.set("r0", Map.of("flow", last)));
+
+          MergeResult result = merging.await();
+          boolean overtaken = setAt < result.getStamp();
+          assertThat(main.strong().number("r0", "flow")).isEqualTo(overtaken ? merged : last);
+          assertThat(result.getConflictsList())
+              .hasSize(overtaken ? conflicts : 1)
+              .allMatch(each -> each.getTarget().equals(Integer.toString(overtaken ? last : 2)));
+        });
   }
 
   private static Map<String, Object> props(String prefix) {
