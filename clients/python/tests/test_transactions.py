@@ -10,7 +10,7 @@ from cluster import Cluster
 from reading import props, set_flow
 
 import branchgraph
-from branchgraph import Branch, Entity, Link, Transaction
+from branchgraph import Branch, Entity, Expired, Link, Transaction
 
 
 def test_every_kind_of_value_comes_back_as_it_was(branch: Branch) -> None:
@@ -205,3 +205,17 @@ def test_being_kept_is_no_prop_and_ends_with_the_entity(branch: Branch) -> None:
     assert read("w") == Entity("w", "T", {})
     with pytest.raises(branchgraph.NotFound):
         branch.run(lambda tx: tx.keep("missing"), "weak")
+
+
+def test_run_does_not_repeat_a_function_that_has_committed(branch: Branch) -> None:
+    runs = []
+
+    def work(tx: Transaction) -> None:
+        runs.append(tx)
+        tx.set("root", {"runs": len(runs)})
+        tx.commit()
+        raise Expired("of another transaction")
+
+    with pytest.raises(Expired):
+        branch.run(work)
+    assert len(runs) == 1

@@ -87,7 +87,7 @@ class Branch:
         """Runs a function in a transaction, commits, and returns the function's result.
 
         After a conflict, an expiry, or the loss of the node before the commit, the function runs
-        again, so it should have no other effects.
+        again, so it should have no other effects. One that has itself committed never runs again.
         """
         begin = self._begin(isolation)
         lost_nodes, expiries = itertools.count(1), itertools.count(1)
@@ -97,17 +97,19 @@ class Branch:
                 with transaction:
                     result = work(transaction)
                 return result
-            except Conflict:
-                begin.retries += 1
-                if begin.retries > _RETRIES_MAX:
-                    raise
-            except Expired:  # As when a sweep has outrun it.
-                if next(expiries) > _EXPIRIES_MAX:
-                    raise
-            except NodeLost:
-                # A node that died is worth another run; a cluster that used up the time is not.
-                waited = monotonic() - transaction._conversation.called_at
-                if waited > self._nodes.config.timeout / 2 or next(lost_nodes) > _LOST_NODES_MAX:
+            except (Conflict, Expired, NodeLost) as error:
+                if isinstance(error, Conflict):
+                    begin.retries += 1
+                    spent = begin.retries > _RETRIES_MAX
+                elif isinstance(error, Expired):  # As when a sweep has outrun it.
+                    spent = next(expiries) > _EXPIRIES_MAX
+                else:
+                    # A node that died is worth another run; a cluster that used up the time is not.
+                    waited = monotonic() - transaction._conversation.called_at
+                    late = waited > self._nodes.config.timeout / 2
+                    spent = late or next(lost_nodes) > _LOST_NODES_MAX
+                # The error may be another transaction's, after the function has committed this one.
+                if spent or transaction._may_have_committed():
                     raise
             if begin.retries > _IMMEDIATE_RETRIES:
                 backoff(begin.retries - _IMMEDIATE_RETRIES - 1)

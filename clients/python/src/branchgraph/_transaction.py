@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, Literal, NoReturn
 
 from branchgraph import _values
 from branchgraph._conversation import Conversation
-from branchgraph._errors import InvalidArgument
+from branchgraph._errors import Error, InvalidArgument, OutcomeUnknown
 from branchgraph._inherited import InheritedFrames
 from branchgraph._pipeline import AsyncCommit
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
@@ -385,6 +385,16 @@ class Transaction:
                     AsyncCommit(self._start_commit, conversation.commits_within, self._end_commit)
                 )
             return self._outcome
+
+    def _may_have_committed(self) -> bool:
+        """Waits for a commit that has begun."""
+        if self._state != "committing":
+            return False
+        try:
+            self.commit()
+        except Error as error:
+            return isinstance(error, OutcomeUnknown)
+        return True
 
     def _start_commit(self, outcome: "Future[int]") -> None:
         self._outcome, self._state = outcome, "committing"

@@ -34,7 +34,7 @@ final class Runner {
         Futures.await(transaction::finish);
         return result;
       } catch (BranchgraphException | CompletionException e) {
-        if (!mayRetry(transaction, Futures.unwrap(e))) {
+        if (!mayRetry(transaction, Futures.unwrap(e)).join()) {
           throw e;
         }
       }
@@ -54,16 +54,27 @@ final class Runner {
                 return;
               }
               transaction.rollback();
-              if (mayRetry(transaction, Futures.unwrap(error))) {
-                pause().thenRun(() -> runAsync(work, result));
-              } else {
-                result.completeExceptionally(Futures.unwrap(error));
-              }
+              mayRetry(transaction, Futures.unwrap(error))
+                  .thenAccept(
+                      again -> {
+                        if (again) {
+                          pause().thenRun(() -> runAsync(work, result));
+                        } else {
+                          result.completeExceptionally(Futures.unwrap(error));
+                        }
+                      });
             });
   }
 
+  /** The error may be another transaction's, after the function has committed this one. */
+  private CompletableFuture<Boolean> mayRetry(Transaction transaction, Throwable error) {
+    return isPassing(transaction, error)
+        ? transaction.mayHaveCommitted().thenApply(committed -> !committed)
+        : CompletableFuture.completedFuture(false);
+  }
+
   /** A node that died mid-way is worth another run; a cluster that used up the timeout is not. */
-  private boolean mayRetry(Transaction transaction, Throwable error) {
+  private boolean isPassing(Transaction transaction, Throwable error) {
     if (error instanceof NodeLostException) {
       long waited = System.nanoTime() - transaction.calledAt();
       return waited < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;

@@ -303,6 +303,15 @@ public final class Transaction implements AutoCloseable {
     return conversation.calledAt();
   }
 
+  /** Waits for a commit that has begun. */
+  synchronized CompletableFuture<Boolean> mayHaveCommitted() {
+    return commit == null
+        ? CompletableFuture.completedFuture(false)
+        : commit.handle(
+            (stamp, error) ->
+                error == null || Futures.unwrap(error) instanceof OutcomeUnknownException);
+  }
+
   /** Commits unless the user's function has already rolled back. */
   synchronized CompletableFuture<Long> finish() {
     return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);

@@ -275,6 +275,13 @@ final class BranchCommand {
     private Writers writers;
 
     @Override
+    void checkOptions() {
+      if (!writers.lift && writers.users.isEmpty()) {
+        throw new Failure("no user is named; give --writers at least one, or pass --lift");
+      }
+    }
+
+    @Override
     void run(Database db) {
       db.branch(name).protect(writers.users);
       String who = writers.lift ? "any writer" : "only " + String.join(", ", writers.users);

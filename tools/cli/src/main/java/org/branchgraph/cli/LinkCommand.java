@@ -15,6 +15,8 @@ import picocli.CommandLine.Parameters;
 final class LinkCommand extends ClientCommand {
   private record Document(String key, long stamp) {}
 
+  private record Report(Document document, String text) {}
+
   @Parameters(index = "0", paramLabel = "SOURCE")
   private String source;
 
@@ -48,12 +50,21 @@ final class LinkCommand extends ClientCommand {
 
   @Override
   void run(Database db) {
-    Document result =
-        branch.in(db).run(Isolation.STRONG, tx -> new Document(edit(tx), tx.commit()));
-    output.result(
+    Report report = branch.in(db).run(Isolation.STRONG, this::commit);
+    output.result(report.document(), report.text());
+  }
+
+  private Report commit(Transaction tx) {
+    boolean absent =
+        remove
+            && tx.linksFrom(source, type)
+                .noneMatch(link -> link.target().equals(target) && link.key().equals(key));
+    var result = new Document(edit(tx), tx.commit());
+    String deed = absent ? "There was no link" : remove ? "Removed the link" : "Wrote the link";
+    return new Report(
         result,
-        "%s the link with key %s at stamp %s."
-            .formatted(remove ? "Removed" : "Wrote", Printable.line(result.key()), result.stamp()));
+        "%s with key %s at stamp %s."
+            .formatted(deed, Printable.line(result.key()), result.stamp()));
   }
 
   /** Returns the link's key. */

@@ -79,6 +79,8 @@ class AdministrationTest {
     assertThat(errorOf(otto, "token", "list")).contains("ADMIN");
 
     admin("branch", "protect", "ottos", "--writers", "olga");
+    assertThat(errorOf(otto, "branch", "protect", "ottos", "--writers", ",")).contains("no user");
+    assertThat(errorOf(otto, "branch", "protect", "ottos", "--lift=false")).contains("no user");
     assertThat(errorOf(otto, "branch", "delete", "ottos")).contains("protected");
     admin("branch", "protect", "ottos", "--lift");
     Cli.json(with(otto, "branch", "delete", "ottos"));

@@ -232,6 +232,9 @@ class FileCommandsTest {
     assertThat(Cli.run(on("history", "a")).out()).containsSubsequence("old removed", "created");
     json("link", "root", "contains", "a", "--key", "k", "--remove");
     assertThat(attached()).isEmpty();
+    Cli again = Cli.run(on("link", "root", "contains", "a", "--key", "k", "--remove"));
+    assertThat(again.exitCode()).isZero();
+    assertThat(again.out()).contains("no link").doesNotContain("Removed");
     assertThat(Cli.run(on("get", "nobody")).err()).contains("no entity 'nobody'");
   }
 

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
@@ -79,6 +81,21 @@ class JavaClientTest {
           tx.link("root", "contains", "a");
           tx.link("a", "flows_to", "b", "k", Map.of("km", 2.5));
         });
+  }
+
+  @Test
+  void runDoesNotRepeatAFunctionThatHasCommitted() {
+    var runs = new AtomicInteger();
+    Function<Transaction, Long> work =
+        tx -> {
+          tx.set("root", Map.of("runs", runs.incrementAndGet()));
+          tx.commit();
+          throw new ExpiredException("of another transaction");
+        };
+
+    assertThatThrownBy(() -> branch.run(Isolation.STRONG, work))
+        .isInstanceOf(ExpiredException.class);
+    assertThat(runs).hasValue(1);
   }
 
   @Test

@@ -105,6 +105,10 @@ public final class Pump {
   public Backup backup(List<String> branches, long since, Consumer<Moved> progress, Sink sink) {
     SyncPlan plan =
         plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since).setBackup(true));
+    if (!plan.getManifest().getComplete()) {
+      throw new IllegalStateException(
+          "the nodes run an earlier release; back them up with that release's program");
+    }
     return new Backup(export(plan, 0, progress, sink), plan.getManifest());
   }
 

@@ -1,6 +1,7 @@
 package org.branchgraph.core.merge;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -79,7 +80,16 @@ public final class MergeApi {
   }
 
   private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
-    Branch target = gateway.views().branch(request.getTarget(), deadline);
+    Branch target;
+    try {
+      target = gateway.views().branch(request.getTarget(), deadline);
+    } catch (Failure failure) {
+      if (failure.kind() != NOT_FOUND || !hasBegun(request.getRequestId())) {
+        throw failure;
+      }
+      // It may have committed before the deletion, and forks of the target then hold it.
+      return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
+    }
     forgetPastLackOfRoom(request.getRequestId(), target, deadline);
     CatalogView catalog = gateway.catalog().view();
     Job job = Driver.jobOn(catalog, target.getId());
@@ -103,7 +113,18 @@ public final class MergeApi {
       // Never from the call that began the job, whose caller must learn that it is under way.
       throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
     }
-    return follow(request.getRequestId(), target.getId(), deadline.within(REPORT_MILLIS));
+    return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
+  }
+
+  private boolean hasBegun(long requestId) {
+    CatalogView catalog = gateway.catalog().view();
+    return Landing.endingOf(catalog, requestId) != null || jobOf(catalog, requestId).isPresent();
+  }
+
+  private static Optional<Job> jobOf(CatalogView catalog, long requestId) {
+    return catalog.rows(Driver.JOBS, "").values().stream()
+        .filter(job -> job.getRequestId() == requestId)
+        .findAny();
   }
 
   private void forgetPastLackOfRoom(long requestId, Branch target, Deadline deadline) {
@@ -178,7 +199,7 @@ public final class MergeApi {
   }
 
   /** How the request's job has ended, or else by the deadline how far it is. */
-  private MergeResult follow(long requestId, int target, Deadline deadline) {
+  private MergeResult follow(long requestId, Deadline deadline) {
     while (true) {
       CatalogView catalog = gateway.catalog().view();
       Ending ending = Landing.endingOf(catalog, requestId);
@@ -187,12 +208,11 @@ public final class MergeApi {
       } else if (ending != null) {
         throw Failure.Kind.valueOf(ending.getFailure()).because(ending.getReason());
       } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {
-        Job job = Driver.jobOn(catalog, target);
         return MergeResult.newBuilder()
             .setProgress(
-                job != null && job.getRequestId() == requestId
-                    ? job.getProgress()
-                    : MergeProgress.getDefaultInstance())
+                jobOf(catalog, requestId)
+                    .map(Job::getProgress)
+                    .orElse(MergeProgress.getDefaultInstance()))
             .build();
       }
       gateway.lane().sleep(POLL_MILLIS);
