@@ -160,7 +160,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [add-conflicts-after-a-read](bug-add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
 | [age-across-eras](bug-age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
 | [age-before-large-merge](bug-age-before-large-merge.md) | A read from before a large merge claimed to be the present |
-| [backup-makes-lost-stamp-trusted](bug-backup-makes-lost-stamp-trusted.md) | A backup makes a lost stamp trusted again |
+| [backup-makes-lost-stamp-trusted](bug-backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
 | [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [branch-of-another-cluster](bug-branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](bug-busy-interpreter.md) | A transaction expired while Python ran compiled code |
@@ -184,6 +184,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [ctrl-c-drops-edits](bug-ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](bug-ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [damage-at-opening](bug-damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
+| [damaged-snapshot-travels](bug-damaged-snapshot-travels.md) | A snapshot that a revival had damaged passed for whole elsewhere |
 | [dead-node-delays-garbage](bug-dead-node-delays-garbage.md) | A dead node delays all later garbage by 24 hours |
 | [decimal-mark-of-another-file](bug-decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [deep-fork-chain](bug-deep-fork-chain.md) | A long chain of forks halted nodes |
@@ -192,18 +193,22 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [deleted-wide-fork-read](bug-deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [deposed-leader-refuses](bug-deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
 | [digest-uses-first-tag](bug-digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
-| [drained-stage-keeps-room](bug-drained-stage-keeps-room.md) | A drained stage keeps its room |
+| [drain-fills-the-disk](bug-drain-fills-the-disk.md) | Draining a stage could fill the disks to the last byte |
+| [drained-stage-keeps-room](bug-drained-stage-keeps-room.md) | A drained stage kept its room |
 | [dry-run-beside-a-drain](bug-dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
 | [dry-run-lists-what-is-gone](bug-dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [edit-beside-a-drain-is-dropped](bug-edit-beside-a-drain-is-dropped.md) | An edit that undid part of a large merge was dropped by the next merge |
+| [empty-list-of-writers-lifts-protection](bug-empty-list-of-writers-lifts-protection.md) | `branch protect --writers ,` lifted the protection |
 | [encoding-garbles-utf8](bug-encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](bug-end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
+| [export-since-refused](bug-export-since-refused.md) | An export was refused for a branch that the earlier one lacked |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [flush-returns-early](bug-flush-returns-early.md) | A flush that overlapped another could return before its data was on disk |
 | [folder-parts-skipped](bug-folder-parts-skipped.md) | Parts of a folder were skipped silently |
 | [foreign-folder](bug-foreign-folder.md) | One folder of another cluster made the healthy nodes set their data aside |
+| [fork-gets-a-lost-id](bug-fork-gets-a-lost-id.md) | After `revive`, a new fork showed the records of a lost one |
 | [fork-of-mirror-moves-the-clock](bug-fork-of-mirror-moves-the-clock.md) | A fork of a mirror moves the partner's clock |
 | [fork-without-root](bug-fork-without-root.md) | A fork from before the founding had no root |
 | [forked-child-hangs-on-transaction](bug-forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
@@ -223,11 +228,13 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [healthy-before-the-seal-is-renewed](bug-healthy-before-the-seal-is-renewed.md) | Healthy before the seal was renewed |
 | [heartbeats-behind-backlog](bug-heartbeats-behind-backlog.md) | A lane with a backlog lost its leaderships |
 | [heavy-commit-is-resent](bug-heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |
+| [history-beside-a-drain](bug-history-beside-a-drain.md) | `history` skipped commits just after a large merge |
 | [history-of-large-entity-refused](bug-history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |
 | [history-of-large-prop](bug-history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
 | [history-of-older-node-dated-1970](bug-history-of-older-node-dated-1970.md) | The Python client dated an earlier release's revisions 1970 |
 | [http-forms-refused](bug-http-forms-refused.md) | The HTTP port refused forms of request that 0.2.0 answered |
 | [huge-content-prints-trace](bug-huge-content-prints-trace.md) | `put --content` of a 3 GiB file printed a stack trace |
+| [id-of-a-lost-fork](bug-id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
 | [idle-client-learns-no-nodes](bug-idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [idle-cluster-refused-as-overloaded](bug-idle-cluster-refused-as-overloaded.md) | The Java client refused commits to an idle cluster as overloaded |
 | [idle-connections-shut-out-health](bug-idle-connections-shut-out-health.md) | Idle connections shut everybody out of `/health` |
@@ -250,6 +257,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [kept-reads-outlive-revival](bug-kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
 | [keyed-river-link-of-unlisted-type](bug-keyed-river-link-of-unlisted-type.md) | A keyed river row left its old link if no row had that type any more |
 | [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
+| [landed-merge-is-not-found](bug-landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-commit-holds-a-lane](bug-large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
 | [large-deletes-refuse-each-other](bug-large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
 | [large-merge-holds-its-target](bug-large-merge-holds-its-target.md) | A large merge made its target unavailable |
@@ -292,6 +300,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [old-imports-from-mirrors](bug-old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](bug-old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
 | [old-lists-and-tags](bug-old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
+| [old-nodes-increment-called-full](bug-old-nodes-increment-called-full.md) | The new command called an incremental backup of old nodes a full one |
 | [old-pin-outlives-writers-syncs](bug-old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
 | [one-broken-link](bug-one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
 | [one-line-json-merges-rows](bug-one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
@@ -317,6 +326,8 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [refill-beside-set-aside](bug-refill-beside-set-aside.md) | A node over half full cannot refill beside its set-aside data |
 | [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
 | [refusals-after-a-kill](bug-refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
+| [refused-merge-lands-later](bug-refused-merge-lands-later.md) | A merge that was refused for a conflict landed later |
+| [removed-link-that-was-not-there](bug-removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [rename-hits-renamed-column](bug-rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
 | [repair-without-room](bug-repair-without-room.md) | A repair on a half-full disk never ended |
 | [replaced-mirror-loses-base](bug-replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
@@ -329,13 +340,14 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [resolve-after-close](bug-resolve-after-close.md) | `resolve()` could not answer once the database was closed |
 | [restart-deadlock](bug-restart-deadlock.md) | A node that restarted could hang before it served |
 | [restore-drops-commit](bug-restore-drops-commit.md) | A commit during the last step of a restore was lost |
-| [restore-forgets-lost-history](bug-restore-forgets-lost-history.md) | A restore forgets which copies hold a lost history |
+| [restore-forgets-lost-history](bug-restore-forgets-lost-history.md) | A restore forgot which copies hold a lost history |
 | [restore-skips-a-backup-silently](bug-restore-skips-a-backup-silently.md) | `restore` did not say that a backup of the chain was left out |
 | [restored-cluster-cannot-fork](bug-restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
 | [restored-cluster-takes-newer-mirror](bug-restored-cluster-takes-newer-mirror.md) | A restored cluster replaced a mirror that was ahead of it, unasked |
 | [restored-forks-of-mirrors](bug-restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
 | [restored-merge-trusts-lost-remains](bug-restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](bug-restored-merges-differ.md) | Two kinds of merge differ after a restore |
+| [resumed-shard-goes-unheard](bug-resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |
 | [returned-disk](bug-returned-disk.md) | A disk that came back was erased |
 | [retyped-entity-loses-its-remains](bug-retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-commit-id](bug-reused-commit-id.md) | Two commits with one id were taken for one, or both acknowledged |
@@ -353,6 +365,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [run-counts-computing-as-waiting](bug-run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
 | [run-does-not-repeat-outrun-read](bug-run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
 | [run-named-by-the-order-of-its-maps](bug-run-named-by-the-order-of-its-maps.md) | A run's name depended on the order of its maps |
+| [run-repeats-after-its-commit](bug-run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
 | [scrubbed-damage-stays](bug-scrubbed-damage-stays.md) | A damaged segment of the log stayed on a node that was cut off |
 | [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
 | [second-rescue-replays](bug-second-rescue-replays.md) | A second study of a lost history brought its commits again |
@@ -379,6 +392,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [study-meets-pruned-remains](bug-study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
 | [suspended-node](bug-suspended-node.md) | A suspended node served old snapshots as fresh |
 | [sweep-harms-open-transactions](bug-sweep-harms-open-transactions.md) | Sweeps tore open snapshots, and took what had been read |
+| [sweep-misses-a-new-node](bug-sweep-misses-a-new-node.md) | A sweep took what a transaction on a new node had read |
 | [sync-after-cold-copy](bug-sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
 | [sync-builds-on-revived-copy](bug-sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
 | [table-crowds-itself-out](bug-table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
@@ -388,6 +402,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [tag-through-fork-of-mirror](bug-tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [time-of-a-revision](bug-time-of-a-revision.md) | A read at the time of a revision missed it |
 | [torture-disk-faults-alone](bug-torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
+| [touched-garbage-stays](bug-touched-garbage-stays.md) | Inherited garbage stays in a fork whose edits left it unchanged |
 | [twins-differ-across-copies](bug-twins-differ-across-copies.md) | More ways in which a history differed from its twin |
 | [twins-find-other-bases](bug-twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [two-exports-share-a-file](bug-two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
