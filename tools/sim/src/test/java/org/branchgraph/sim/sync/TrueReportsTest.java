@@ -56,7 +56,7 @@ class TrueReportsTest {
           SimClient second = site.cluster.client(site.cluster.node(1)).withTimeout(60_000);
           site.world.network().setDelay(1, 20);
           site.world.start(
-              () -> ClientError.codeOf(() -> first.call(MergesGrpc.getMergeMethod(), request)));
+              () -> ClientError.codeOf(() -> first.callOnce(MergesGrpc.getMergeMethod(), request)));
           while (frozen.gateway().catalog().view().rows(Table.PINS, "").isEmpty()) {
             site.world.sleep(1);
           }
