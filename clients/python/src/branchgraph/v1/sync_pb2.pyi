@@ -128,18 +128,20 @@ class HeldBranch(_message.Message):
     def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Holdings(_message.Message):
-    __slots__ = ["bases", "branches", "cluster", "origin", "unfinished"]
+    __slots__ = ["bases", "branches", "cluster", "finished_plan", "origin", "unfinished"]
     BASES_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    FINISHED_PLAN_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     UNFINISHED_FIELD_NUMBER: _ClassVar[int]
     bases: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
     branches: _containers.RepeatedCompositeFieldContainer[HeldBranch]
     cluster: int
+    finished_plan: int
     origin: str
     unfinished: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
-    def __init__(self, cluster: _Optional[int] = ..., origin: _Optional[str] = ..., branches: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unfinished: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ...) -> None: ...
+    def __init__(self, cluster: _Optional[int] = ..., origin: _Optional[str] = ..., branches: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unfinished: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., finished_plan: _Optional[int] = ...) -> None: ...
 
 class ListPartnersRequest(_message.Message):
     __slots__ = []
@@ -435,21 +437,23 @@ class SourceBranch(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
 
 class SyncPlan(_message.Message):
-    __slots__ = ["forgotten", "goals", "manifest", "waves"]
+    __slots__ = ["begun_at", "forgotten", "goals", "manifest", "waves"]
     class Wave(_message.Message):
         __slots__ = ["runs"]
         RUNS_FIELD_NUMBER: _ClassVar[int]
         runs: _containers.RepeatedCompositeFieldContainer[UnfinishedRun]
         def __init__(self, runs: _Optional[_Iterable[_Union[UnfinishedRun, _Mapping]]] = ...) -> None: ...
+    BEGUN_AT_FIELD_NUMBER: _ClassVar[int]
     FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
     GOALS_FIELD_NUMBER: _ClassVar[int]
     MANIFEST_FIELD_NUMBER: _ClassVar[int]
     WAVES_FIELD_NUMBER: _ClassVar[int]
+    begun_at: int
     forgotten: int
     goals: _containers.RepeatedCompositeFieldContainer[_compare_pb2.NamedSnapshot]
     manifest: Manifest
     waves: _containers.RepeatedCompositeFieldContainer[SyncPlan.Wave]
-    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ..., forgotten: _Optional[int] = ...) -> None: ...
+    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ..., forgotten: _Optional[int] = ..., begun_at: _Optional[int] = ...) -> None: ...
 
 class SyncProgress(_message.Message):
     __slots__ = ["incoming", "mirrors"]

@@ -118,7 +118,9 @@ public final class Pump {
       int wave = i;
       draw(plan.getWaves(i), chunkSize, meter, cut -> cut.forEach(c -> sink.accept(wave, c)));
     }
-    source.call(SyncSourceGrpc.getReleaseMethod(), Holdings.getDefaultInstance());
+    source.call(
+        SyncSourceGrpc.getReleaseMethod(),
+        Holdings.newBuilder().setFinishedPlan(plan.getBegunAt()).build());
     return new Result(meter.total(), plan.getGoalsList());
   }
 

@@ -60,6 +60,9 @@ public interface Catalog {
 
     void remove(Table<?> table, String key);
 
+    /** Gives a pin another key. That adds no row, so a full catalog allows it. */
+    void movePin(String from, String to);
+
     void raiseHorizon(long horizon);
 
     /** The same rows without guards, for choices that stay right if they have changed. */

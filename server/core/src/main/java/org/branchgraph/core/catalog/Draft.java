@@ -81,7 +81,18 @@ public final class Draft implements Catalog.Update {
     if (table.equals(Table.BRANCHES)) {
       rename(Integer.parseInt(key), liveName((Branch) row));
     }
-    String path = table.path(key);
+    write(table.path(key), row);
+  }
+
+  @Override
+  public void movePin(String from, String to) {
+    if (get(Table.PINS, from) instanceof Pin pin) {
+      remove(Table.PINS, from);
+      write(Table.PINS.path(to), pin);
+    }
+  }
+
+  private void write(String path, MessageLite row) {
     changes.put(path, RowChange.newBuilder().setPath(path).setValue(row.toByteString()).build());
   }
 

@@ -216,24 +216,16 @@ final class Planner {
   /** Takes the partner to have what the export with that stamp is known to have sent. */
   List<SyncPlan.Wave> forFiles(long since) {
     addBases(SyncPins.exported(catalog));
+    MirrorExportLog withMirrors = new MirrorExportLog(catalog, since, goals);
     for (Subject subject : subjects.values()) {
       doubtIfLost(subject.origin);
       Branch branch = subject.branch;
-      boolean mayHave =
-          branch.getParent() == 0
-              || (branch.getForkedAt() < since && SyncPins.everSent(catalog, branch));
-      if (since == 0 || subject.goal == 0 || !mayHave || log.leftOut(branch, since)) {
+      if (since == 0 || subject.goal == 0) {
         continue;
-      } else if (since <= branch.getRestoredAt() || !retained.holds(branch, since)) {
-        throw EXPIRED.because(
-            "stamp %s of '%s' is no longer kept; export without --since"
-                .formatted(since, branch.getName()));
-      } else if (!branch.getMirror() && log.denies(SentStamp.ofPlan(since), pauses)) {
-        throw INVALID_ARGUMENT.because(
-            "stamp %s is of no export of this cluster's present history; export without --since"
-                .formatted(since));
-      } else if (log.sent(branch, since)) {
-        note(Runs.identity(cluster, branch), branch.getName(), List.of(SentStamp.ofPlan(since)));
+      } else if (!withMirrors.isEmpty()) {
+        noteExport(branch, withMirrors.stampOf(branch.getId()), true);
+      } else if (!log.leftOut(branch, since)) {
+        noteExport(branch, since, log.sent(branch, since));
       }
     }
     for (Sending.Base base : log.basesOf(since)) {
@@ -247,6 +239,26 @@ final class Planner {
       }
     }
     return plan(false);
+  }
+
+  /** Refuses a stamp that the branch cannot go on from, unless the partner cannot have it. */
+  private void noteExport(Branch branch, long stamp, boolean sent) {
+    boolean mayHave =
+        branch.getParent() == 0
+            || (branch.getForkedAt() < stamp && SyncPins.everSent(catalog, branch));
+    if (stamp == 0 || !mayHave) {
+      return;
+    } else if (stamp <= branch.getRestoredAt() || !retained.holds(branch, stamp)) {
+      throw EXPIRED.because(
+          "stamp %s of '%s' is no longer kept; export without --since"
+              .formatted(stamp, branch.getName()));
+    } else if (!branch.getMirror() && log.denies(SentStamp.ofPlan(stamp), pauses)) {
+      throw INVALID_ARGUMENT.because(
+          "stamp %s is of no export of this cluster's present history; export without --since"
+              .formatted(stamp));
+    } else if (sent) {
+      note(Runs.identity(cluster, branch), branch.getName(), List.of(SentStamp.ofPlan(stamp)));
+    }
   }
 
   /** The partner may have this fork point from before a revival, and would build on that copy. */

@@ -135,10 +135,9 @@ final class SentLog {
   /** Whether the plan with this stamp is known to have sent the branch. */
   boolean sent(Branch branch, long stamp) {
     Sending plan = catalog.get(TABLE, key(stamp));
-    return branch.getMirror()
-        || (plan == null
-            ? SyncPins.holdAsLastStop(catalog, branch, stamp)
-            : plan.getBranchesList().contains(branch.getId()));
+    return plan == null
+        ? SyncPins.holdAsLastStop(catalog, branch, stamp)
+        : plan.getBranchesList().contains(branch.getId());
   }
 
   /** Whether the export with this stamp is still kept, and did not send the branch. */

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -136,13 +137,19 @@ final class Source {
           .addAllLosses(KnownLosses.forBackup(catalog));
     } else {
       Planner planner = new Planner(catalog, retained, pauses, goals, stamp, request.getTakeOver());
-      plan.addAllWaves(
-          request.hasHoldings()
-              ? planner.forPartner(request.getHoldings())
-              : planner.forFiles(request.getSince()));
+      if (request.hasHoldings()) {
+        plan.addAllWaves(planner.forPartner(request.getHoldings()));
+      } else {
+        plan.addAllWaves(planner.forFiles(request.getSince()));
+        MirrorExportLog.add(
+            update, Lists.transform(goals, NamedSnapshot::getSnapshot), request.getSince());
+      }
     }
     SyncPins pins = new SyncPins(update, caller, request.getHoldings());
-    plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> pins.pin(run.getRun())));
+    plan.setBegunAt(gateway.clock().now());
+    for (SyncPlan.Wave wave : plan.getWavesList()) {
+      wave.getRunsList().forEach(run -> pins.pin(run.getRun(), plan.getBegunAt()));
+    }
     LostCopies.survivors(catalog, retained, pauses, request.getHoldings().getBasesList())
         .forEach(pins::pinBase);
     if (stamp != 0) {

@@ -1,8 +1,8 @@
 package org.branchgraph.core.sync;
 
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
@@ -56,6 +56,17 @@ final class SyncPins {
   /** A younger pin may belong to a run that the partner has not heard of yet. */
   private static final long GRACE = 3600 * Stamps.SECOND;
 
+  /**
+   * Until a plan for files has finished, its pins are its own: their keys end in this and its time.
+   */
+  private static final char OF_PLAN = '_';
+
+  /** Nothing says that an export or a backup has failed, so it counts as running for this long. */
+  private static final long PLAN_LIFETIME = 24 * 3600 * Stamps.SECOND;
+
+  /** So that a command that fails again and again cannot fill the catalog. */
+  private static final int PLANS_RUNNING_MAX = 32;
+
   private final Catalog.Update update;
   private final Caller caller;
   private final Holdings holdings;
@@ -97,9 +108,10 @@ final class SyncPins {
         .reduce(0, Math::max);
   }
 
-  /** Whether a run of the branch has ended at the stamp. */
+  /** Whether a run of the branch has ended at the stamp. A mirror's backups have its stamps too. */
   static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
     return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
+        .filter(row -> !branch.getMirror() || Pins.isForPartner(row.getKey()))
         .anyMatch(row -> row.getValue().getStamp() == stamp && !kind(row.getKey()).equals(STOP));
   }
 
@@ -148,23 +160,26 @@ final class SyncPins {
     return count;
   }
 
-  void pin(Run run) {
+  void pin(Run run, long begunAt) {
     int branch = run.getBranch().getId();
     if (!isForFiles()) {
       claimOwnerless(branch);
     }
     String end = !isForFiles() ? BASE : run.getOfBackup() ? BACKUP : EXPORT;
-    run.getStopsList().forEach(stop -> put(branch, stop == Runs.stamp(run) ? end : STOP, stop));
+    String plan = isForFiles() ? OF_PLAN + HexFormat.of().toHexDigits(begunAt) : "";
+    for (long stop : run.getStopsList()) {
+      put(branch, stop == Runs.stamp(run) ? end : STOP, stop, plan);
+    }
     if (run.hasBase() && !Runs.continues(run)) {
-      put(run.getBase().getId(), STOP, run.getBaseStamp());
+      put(run.getBase().getId(), STOP, run.getBaseStamp(), plan);
     } else if (run.hasBase()) {
-      put(branch, end, run.getBaseStamp());
+      put(branch, end, run.getBaseStamp(), plan);
     }
   }
 
   /** It stays for as long as the partner names it as a base. */
   void pinBase(Snapshot base) {
-    put(base.getBranch(), BASE, base.getStamp());
+    put(base.getBranch(), BASE, base.getStamp(), "");
   }
 
   /** Release 0.2.0 did not record who synced, so that is taken to be whoever does it next. */
@@ -206,18 +221,21 @@ final class SyncPins {
     }
     Set<GlobalSnapshot> bases = Set.copyOf(holdings.getBasesList());
     Descents descents = new Descents(update.unguarded());
-    Multiset<List<Object>> newer = HashMultiset.create();
-    long recent = Ages.at(update.unguarded(), now).ago(GRACE);
+    SetMultimap<List<Object>, Long> newer = HashMultimap.create();
+    Ages ages = Ages.at(update.unguarded(), now);
+    long recent = ages.ago(GRACE);
+    Map<String, Pin> pins = afterFinishing(holdings.getFinishedPlan());
+    Set<Long> running = plansBegunAfter(ages.ago(PLAN_LIFETIME), pins.keySet());
     int released = 0;
-    for (Map.Entry<String, Pin> entry : newestFirst(mine(Table.PINS))) {
+    for (Map.Entry<String, Pin> entry : newestFirst(pins)) {
       Pin pin = entry.getValue();
-      String kind = kind(entry.getKey());
       boolean kept =
-          !kind.equals(STOP)
+          !kind(entry.getKey()).equals(STOP)
               && (isForFiles()
-                  ? isAmongLast(pin.getBranch(), kind, newer)
+                  ? isAmongLast(entry.getKey(), pin, newer)
                   : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
       if (!kept
+          && !running.contains(unfinishedPlan(entry.getKey()))
           && mayRelease(pin)
           && !needed.contains(Pins.of(pin.getBranch(), pin.getStamp()))
           && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
@@ -229,6 +247,36 @@ final class SyncPins {
       }
     }
     return released;
+  }
+
+  /** Makes the plan's pins those of all files. Returns all of this partner's. */
+  private Map<String, Pin> afterFinishing(long plan) {
+    Map<String, Pin> pins = new TreeMap<>();
+    for (Map.Entry<String, Pin> entry : mine(Table.PINS).entrySet()) {
+      String key = entry.getKey();
+      if (plan != 0 && unfinishedPlan(key) == plan) {
+        key = key.substring(0, key.lastIndexOf(OF_PLAN));
+        update.movePin(entry.getKey(), key);
+      }
+      pins.put(key, entry.getValue());
+    }
+    return pins;
+  }
+
+  private static Set<Long> plansBegunAfter(long stamp, Set<String> keys) {
+    return keys.stream()
+        .map(SyncPins::unfinishedPlan)
+        .filter(plan -> plan > Math.max(0, stamp))
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .limit(PLANS_RUNNING_MAX)
+        .collect(Collectors.toSet());
+  }
+
+  /** The time of the plan for files whose own pin this is; else 0. */
+  private static long unfinishedPlan(String key) {
+    int mark = key.lastIndexOf(OF_PLAN);
+    return mark > key.lastIndexOf('/') ? HexFormat.fromHexDigitsToLong(key.substring(mark + 1)) : 0;
   }
 
   private Map<String, Pin> mine(Table<Pin> table) {
@@ -250,18 +298,25 @@ final class SyncPins {
         .toList();
   }
 
-  /** Counts the pin. One that does not say what it is for gives way to both kinds. */
-  private static boolean isAmongLast(int branch, String kind, Multiset<List<Object>> newer) {
-    Stream.of(kind, BASE).distinct().forEach(each -> newer.add(List.of(branch, each)));
-    return newer.count(List.of(branch, kind)) <= EXPORTS_KEPT;
+  /**
+   * Counts the pin. One that does not say what it is for gives way to both kinds. That of an
+   * unfinished plan, whose files may be of use, gives way to all of its kind, and displaces no
+   * finished one.
+   */
+  private static boolean isAmongLast(String key, Pin pin, SetMultimap<List<Object>, Long> newer) {
+    String unfinished = kind(key) + OF_PLAN;
+    List<String> ranks =
+        unfinishedPlan(key) == 0 ? List.of(kind(key), BASE, unfinished) : List.of(unfinished);
+    ranks.forEach(rank -> newer.put(List.of(pin.getBranch(), rank), pin.getStamp()));
+    return newer.get(List.of(pin.getBranch(), ranks.getFirst())).size() <= EXPORTS_KEPT;
   }
 
   private boolean isForFiles() {
     return holdings.getCluster() == 0;
   }
 
-  private void put(int branch, String kind, long stamp) {
-    String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp);
+  private void put(int branch, String kind, long stamp, String plan) {
+    String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp) + plan;
     if (update.get(Table.PINS, key) == null) {
       update.put(
           Table.PINS,
