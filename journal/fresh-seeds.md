@@ -39,3 +39,19 @@ Both were traced later, on other seeds.
 | `CampaignTest.promisesHoldUnderFaults` | 3,000 from 2100000 | None failed |
 | Twin histories | 6,300 | No graph differed. Three differed in a conflict |
 | `RoundTripTest` | 1,000 | One had [a conflict too many](bug-restored-merges-differ.md) |
+
+## On b2a09857 and 01acd58e
+
+| Test | Seeds | Result |
+| --- | --- | --- |
+| `CampaignTest.promisesHoldUnderFaults`, on b2a09857 | 700 from 4100000, and 1,800 from 4101000 | Two showed [a replica that vouched for a deleted branch](bug-absent-replica-vouches-for-deleted-branch.md) |
+| The same, on 01acd58e | 1,000 each from 5100000, 5110000 and 5120000 | 5100241 failed |
+| The four other campaigns with faults | 150 each from 5200000, 5210000 and 5220000 | None failed |
+| `RightsTest` | 400 each from 5300000, 5310000 and 5320000 | None failed |
+
+In seed 5100241 a strong transaction's `snapshot` lay below a commit that had been acknowledged 233 ms earlier, and that changed nothing which it read. Its reads were right.
+Two nodes had begun two eras after a power cut, under delayed messages, and for about a second their clocks were 230 to 280 ms apart. [P2](../docs/guarantees.md#p2-strong-transactions-are-serializable) allows that error up to the difference
+between the clocks. `History.checkAgainstTheClock` takes that difference to be at most 50 ms. The check is left as strict as it is, so that seed still fails.
+
+`TransportTest.framesOfAnySizeArriveInOrderAndAreAnswered` once waited in vain, at a load of over 100 on 32 cores, and passed 60 times of 60 at a load of 50. A receiver that is held up for 3.5 s in the middle of its large frame
+loses its connection, as it [is meant to](sockets-on-lanes.md). That is the likely cause, but the failed run did not record its losses.
