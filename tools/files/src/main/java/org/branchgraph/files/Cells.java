@@ -57,8 +57,35 @@ final class Cells implements AutoCloseable {
       int last = cells.size() - 1;
       return !starts.isEmpty()
           && last < other.starts.size()
-          && starts.get(last) < other.starts.get(last) + other.cells.get(last).length()
-          && other.starts.get(last) < starts.get(last) + cells.get(last).length();
+          && starts.get(last) < other.end(last)
+          && other.starts.get(last) < end(last);
+    }
+
+    /** Whether a cell and the next are one space apart, and end before the other line's next. */
+    boolean hasPairUnder(Line other, int cell) {
+      int next = cell + 1;
+      return isAligned(next)
+          && other.isAligned(next)
+          && !quoted.get(cell)
+          && !quoted.get(next)
+          && starts.get(next) == end(cell) + 1
+          && end(next) < other.starts.get(next);
+    }
+
+    boolean isFlushLeft(int cell, Line other, int otherCell) {
+      return isAligned(cell) && starts.get(cell).equals(other.starts.get(otherCell));
+    }
+
+    boolean isFlushRight(int cell, Line other, int otherCell) {
+      return isAligned(cell) && end(cell) == other.end(otherCell);
+    }
+
+    private boolean isAligned(int cell) {
+      return cell < starts.size();
+    }
+
+    private int end(int cell) {
+      return starts.get(cell) + cells.get(cell).length();
     }
   }
 

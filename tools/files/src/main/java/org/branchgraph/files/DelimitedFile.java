@@ -6,9 +6,12 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.files.Cells.Line;
+import org.branchgraph.files.Column.Role;
 
 /** Reads CSV and its kin. */
 final class DelimitedFile implements Table {
@@ -20,6 +23,9 @@ final class DelimitedFile implements Table {
   private final Header header;
   private final List<Column> columns;
 
+  /** The index of the column of ids or, in a table of links, those of the ends. */
+  private final List<Integer> idColumns;
+
   DelimitedFile(InputFile file) throws IOException {
     this.file = file;
     this.options = file.options();
@@ -30,6 +36,13 @@ final class DelimitedFile implements Table {
       throw file.error(layout.line(), e.cause());
     }
     this.columns = header.columns();
+    Predicate<Column> holdsIds =
+        file.kind().hasEntities() ? column -> column.entity == Role.ID : Column::isEnd;
+    this.idColumns =
+        IntStream.range(0, columns.size())
+            .filter(i -> holdsIds.test(columns.get(i)))
+            .boxed()
+            .toList();
     if (columns.getFirst().title.isEmpty()
         && layout.rows().stream().allMatch(row -> row.cells().getFirst().matches("\\d*"))) {
       header.leaveOutRowNumbers(0);
@@ -96,7 +109,7 @@ final class DelimitedFile implements Table {
           "%s may begin a comment; pass --comment '#' if it does, or --text-column 1 if it is data"
               .formatted(quote(first)));
     }
-    if (options.header && layout.resemblesHeader(line.cells())) {
+    if (options.header && (layout.resemblesHeader(line.cells()) || isOtherHeader(line.cells()))) {
       throw file.error(
           line.number(),
           Layout.OTHER_HEADER + ", or use --no-header, --skip-lines and --columns if it is a row");
@@ -108,6 +121,35 @@ final class DelimitedFile implements Table {
                   + " are no part of the table, or pass --skip-lines for those above it")
               .formatted(line.cells().size(), layout.line(), Cells.width(layout.titles())));
     }
+    String split = layout.splitCell(line);
+    if (split != null) {
+      throw file.error(
+          line.number(),
+          "%s is aligned as one cell; put it in quotes if it is one, or align its words if they are two"
+              .formatted(quote(split)));
+    }
+  }
+
+  /**
+   * Whether the cells repeat the titles of the ids, in their places or beside another title, and
+   * have no number where the header has a word.
+   */
+  private boolean isOtherHeader(List<String> cells) {
+    List<String> titles = layout.titles();
+    if (cells.size() != titles.size()) {
+      return false;
+    }
+    Predicate<String> repeated = title -> isWord(title) && cells.contains(title);
+    return !idColumns.isEmpty()
+        && idColumns.stream().map(titles::get).allMatch(repeated)
+        && (idColumns.stream().allMatch(i -> cells.get(i).equals(titles.get(i)))
+            || titles.stream().filter(repeated).count() > 1)
+        && IntStream.range(0, cells.size())
+            .noneMatch(i -> Numerals.isNumeric(cells.get(i)) && !Numerals.isNumeric(titles.get(i)));
+  }
+
+  private static boolean isWord(String title) {
+    return !title.isEmpty() && !Numerals.isNumeric(title);
   }
 
   /** Without a header, nothing else shows that delimiters were doubled to align the columns. */

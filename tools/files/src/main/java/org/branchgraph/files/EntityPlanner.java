@@ -181,6 +181,7 @@ final class EntityPlanner {
         .filter(Sheet::joinsOthers)
         .map(sheet -> new JunctionReach(plan, rowIn(sheet, subject), old, row, subject.linkKeys))
         .forEach(junctionReaches::add);
+    subject.rows.forEach(each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
     Map<String, Object> props =
         Edits.updated(
             old.props(),

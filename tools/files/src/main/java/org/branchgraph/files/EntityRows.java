@@ -5,6 +5,8 @@ import static org.branchgraph.files.BadValue.quote;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
+import org.branchgraph.files.Column.Role;
 
 /** Makes one entity of all the rows that have its id. */
 final class EntityRows {
@@ -19,6 +22,9 @@ final class EntityRows {
 
   /** For each prop, the distinct values that count. */
   private final Map<String, Set<Object>> values = new LinkedHashMap<>();
+
+  /** For each prop that names a junction, the first row that has it. */
+  private final Map<String, Fact> junctionRows = new HashMap<>();
 
   private String type = "";
   private ByteString content = ByteString.EMPTY;
@@ -29,29 +35,30 @@ final class EntityRows {
   }
 
   /**
-   * A later file's values replace an earlier one's. Within a file, rows must agree, except on the
+   * A later table's values replace an earlier one's. Within a table, rows must agree, except on the
    * far ends of a river that splits, and in Neptune's format. Those values make lists.
    *
    * @param refusals gets the rows that disagree
    */
   static Entity fold(List<Fact> rows, Staging staging, Earliest refusals) {
     Fact first = rows.getFirst();
-    Entity firstInFile = first.entity();
+    Entity firstInTable = first.entity();
     if (rows.size() == 1) {
-      return firstInFile;
+      return firstInTable;
     }
     var folded = new EntityRows(staging);
-    int file = -1;
-    for (Fact row : rows) {
+    int table = -1;
+    Comparator<Fact> byTable = Comparator.comparingInt(row -> staging.sheet(row).tableNumber);
+    for (Fact row : rows.stream().sorted(byTable).toList()) {
       Entity entity = row.entity();
-      boolean repeats = row.file() == file;
+      boolean repeats = staging.sheet(row).tableNumber == table;
       if (!repeats) {
-        file = row.file();
+        table = staging.sheet(row).tableNumber;
         first = row;
-        firstInFile = entity;
+        firstInTable = entity;
       }
       try {
-        folded.add(row, entity, repeats, first, firstInFile);
+        folded.add(row, entity, repeats, first, firstInTable);
       } catch (BadValue e) {
         refusals.offer(row, e.cause());
       }
@@ -61,18 +68,21 @@ final class EntityRows {
         first.name(), folded.type, new LinkedHashMap<>(props), folded.content, folded.kept);
   }
 
-  private void add(Fact row, Entity entity, boolean repeats, Fact first, Entity firstInFile) {
+  private void add(Fact row, Entity entity, boolean repeats, Fact first, Entity firstInTable) {
     Sheet sheet = staging.sheet(row);
     String farEnd = sheet.farEnd();
     boolean continues = repeats && sheet.spansRows;
-    if (repeats && !continues && !without(entity, farEnd).equals(without(firstInFile, farEnd))) {
+    if (repeats && !continues && !without(entity, farEnd).equals(without(firstInTable, farEnd))) {
       throw new BadValue(
-          "the id %s has other values at line %s; %s",
+          "the id %s has other values at %s; %s",
           quote(entity.id()),
-          first.line(),
+          place(first, row),
           farEnd.isEmpty()
               ? "keep one of the rows, or pass --ignore-column for the columns that differ"
               : "pass --link-column for the columns that describe its links");
+    }
+    if (sheet.joinsOthers()) {
+      checkJunctions(row, entity);
     }
     entity
         .props()
@@ -92,6 +102,28 @@ final class EntityRows {
     type = continues || entity.type().isEmpty() ? Names.labels(type, entity.type()) : entity.type();
     content = entity.content().isEmpty() ? content : entity.content();
     kept |= entity.kept();
+  }
+
+  /** Both rows would make a link, and the reach's props could name only one of them. */
+  private void checkJunctions(Fact row, Entity entity) {
+    for (Role end : List.of(Role.SOURCE, Role.TARGET)) {
+      String prop = staging.sheet(row).propNaming(end);
+      if (!prop.isEmpty() && entity.props().containsKey(prop)) {
+        Fact earlier = junctionRows.computeIfAbsent(prop, _ -> row);
+        if (!IdProps.ids(earlier.entity().props().get(prop))
+            .equals(IdProps.ids(entity.props().get(prop)))) {
+          throw new BadValue(
+              "the reach %s has another junction at %s; keep one of the rows, or import the files one after the other",
+              quote(entity.id()), place(earlier, row));
+        }
+      }
+    }
+  }
+
+  private String place(Fact other, Fact row) {
+    return "line "
+        + other.line()
+        + (other.file() == row.file() ? "" : " of " + staging.sheet(other).file.path());
   }
 
   private static Entity without(Entity entity, String prop) {

@@ -134,7 +134,8 @@ final class Header {
     var column = new Column(options.renames.getOrDefault(title, title), file.kind());
     List<String> names = List.of(title, column.name);
     column.type = Collections.disjoint(options.textColumns, names) ? null : CellType.TEXT;
-    column.exported = true;
+    column.numeric = !Collections.disjoint(options.numberColumns, names);
+    column.exported = !column.numeric;
     if (file.kind() == Kind.BOTH && options.linkColumns.contains(title)) {
       column.giveToLink(Role.PROP);
     }

@@ -6,16 +6,19 @@ import static org.branchgraph.files.BadValue.quote;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ final class JsonLinesFile implements Table {
   private final Map<List<String>, Header> headers = new HashMap<>();
 
   private final Set<String> allFields = new HashSet<>();
+  private final Set<Set<String>> namesOfEnds = new HashSet<>();
 
   // Most writers leave out what is null, such as an outlet's target. But some row has to have it.
   private @Nullable String lackingEnd;
@@ -121,10 +125,33 @@ final class JsonLinesFile implements Table {
     String lacking = mayLack ? Header.lackingEnd(names, file, this::hasField) : null;
     sawEnds |= lacking == null;
     lackingEnd = lacking == null ? lackingEnd : lacking;
-    return Header.parseTyped(
-            Stream.concat(names.stream(), Stream.ofNullable(lacking)).toList(),
-            file,
-            this::hasField)
-        .distinct();
+    Header header =
+        Header.parseTyped(
+                Stream.concat(names.stream(), Stream.ofNullable(lacking)).toList(),
+                file,
+                this::hasField)
+            .distinct();
+    if (lacking == null) {
+      checkEnds(header);
+    }
+    return header;
+  }
+
+  /** A row that lacks its target may have a prop "to". Only from and to together are its ends. */
+  private void checkEnds(Header header) {
+    Set<String> ends =
+        header.columns().stream()
+            .filter(Column::isEnd)
+            .map(column -> column.title.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toSet());
+    for (Set<String> others : namesOfEnds) {
+      Set<String> differing = Sets.symmetricDifference(ends, others);
+      if (differing.equals(Set.of("source", "from")) || differing.equals(Set.of("target", "to"))) {
+        throw new BadValue(
+            "rows differ in which of the fields %s names a link's end; pass --source-column and --target-column",
+            quote(String.join(", ", differing)));
+      }
+    }
+    namesOfEnds.add(ends);
   }
 }

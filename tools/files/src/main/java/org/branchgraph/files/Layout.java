@@ -156,6 +156,30 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
         : line.endsUnder(lines.get(start));
   }
 
+  /** The text that spaces part into two cells, though it is aligned as one, or else null. */
+  @Nullable String splitCell(Line line) {
+    for (int i = 0; i + 1 < line.starts().size(); i++) {
+      List<String> pair = line.cells().subList(i, i + 2);
+      if (line.hasPairUnder(lines.get(start), i)
+          && !pair.stream().allMatch(Numerals::isNumeric)
+          && isPairFlush(line, i)) {
+        return String.join(" ", pair);
+      }
+    }
+    return null;
+  }
+
+  /** Ragged lines are flush at their beginning, and often by chance, so other rows must agree. */
+  private boolean isPairFlush(Line line, int cell) {
+    Line top = lines.get(start);
+    if (line.isFlushLeft(cell, top, cell)
+        && (cell > 0 || rows().stream().anyMatch(row -> row.isFlushLeft(1, top, 1)))) {
+      return true;
+    }
+    return line.isFlushRight(cell + 1, top, cell)
+        && rows().stream().anyMatch(row -> row.isFlushRight(cell, top, cell));
+  }
+
   private long fit() {
     return lines.stream().skip(start).filter(this::fits).count();
   }

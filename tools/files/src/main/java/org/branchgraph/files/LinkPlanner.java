@@ -259,6 +259,7 @@ final class LinkPlanner {
     plan.overlaps = true;
     Sheet sheet = staging.sheet(row.fact);
     Map<String, Object> before = old.link.props();
+    plan.checkNulls(row.fact, sheet.links, before);
     // Under another key, it is an earlier release's link, with copies of the entity's props.
     boolean copied =
         sheet.joinsOthers()

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
@@ -40,8 +41,16 @@ final class ParsedRow {
   private @Nullable String type;
   private @Nullable String linkType;
 
-  /** Reads a row, given those of its {@link #doubtfulIds} that the branch has. */
-  ParsedRow(Sheet sheet, Row row, Set<String> onBranch) {
+  /** It is read last, since the link's source and type decide its spelling. */
+  private @Nullable Cell keyCell;
+
+  /**
+   * Reads a row.
+   *
+   * @param onBranch those of its {@link #doubtfulIds} that the branch has
+   * @param storedKeys the source, type and key of the links that have its {@link #doubtfulKeys}
+   */
+  ParsedRow(Sheet sheet, Row row, Set<String> onBranch, Set<List<String>> storedKeys) {
     this.sheet = sheet;
     this.row = row;
     this.nulls = sheet.file.nulls();
@@ -52,6 +61,9 @@ final class ParsedRow {
         read(cell, cell.value());
       }
     }
+    if (keyCell != null) {
+      readKey(keyCell, storedKeys);
+    }
     if (row.cells.stream().filter(at -> at.column().isEnd() && at.value() instanceof List).count()
         > 1) {
       throw new BadValue(
@@ -61,10 +73,24 @@ final class ParsedRow {
 
   /** The spellings that the row's ids may have on the branch, where there is more than one. */
   static Stream<String> doubtfulIds(Row row) {
+    return doubtful(row, Column::holdsIds);
+  }
+
+  static Stream<String> doubtfulKeys(Row row) {
+    return doubtful(row, column -> column.link == Role.KEY);
+  }
+
+  static Stream<String> possibleSources(Row row) {
+    return row.cells.stream()
+        .filter(cell -> cell.column().link == Role.SOURCE && cell.value() != null)
+        .flatMap(IdSpelling::candidates);
+  }
+
+  private static Stream<String> doubtful(Row row, Predicate<Column> wanted) {
     return row.cells.stream()
         .filter(
             cell ->
-                cell.column().holdsIds()
+                wanted.test(cell.column())
                     && cell.spelling() instanceof String text
                     && !IdSpelling.isPlain(text))
         .flatMap(IdSpelling::candidates);
@@ -83,8 +109,11 @@ final class ParsedRow {
 
   /** Its key is empty unless the row gives one. */
   Link link(String source, String target) {
-    String named = requireNonNullElse(linkType, options.defaultLinkType());
-    return new Link(source, named, target, requireNonNullElse(key, ""), linkProps);
+    return new Link(source, typeOfLink(), target, requireNonNullElse(key, ""), linkProps);
+  }
+
+  private String typeOfLink() {
+    return requireNonNullElse(linkType, options.defaultLinkType());
   }
 
   private void read(Cell cell, Object value) {
@@ -104,7 +133,7 @@ final class ParsedRow {
     switch (column.link) {
       case SOURCE -> readEnds(cell, value, sources);
       case TARGET -> readEnds(cell, value, targets);
-      case KEY -> readKey(cell, value);
+      case KEY -> keyCell = cell;
       case TYPE -> linkType = nulls.isProp(value) ? linkType : name(value);
       case LABEL -> linkType = Names.labels(requireNonNullElse(linkType, ""), name(value));
       default -> {}
@@ -122,8 +151,14 @@ final class ParsedRow {
   }
 
   /** In JSON the empty key is one, as an export may have it. In CSV it comes of a cell like NA. */
-  private void readKey(Cell cell, Object value) {
-    String text = identity(cell, value);
+  private void readKey(Cell cell, Set<List<String>> stored) {
+    Predicate<String> isStored =
+        each ->
+            sources.stream().anyMatch(from -> stored.contains(List.of(from, typeOfLink(), each)));
+    Object value = requireNonNull(cell.value());
+    // A key that is also the row's id is spelled as that is.
+    String text =
+        cell.column().holdsIds() ? identity(cell, value) : identity(cell, value, isStored);
     key = text.isEmpty() && cell.spelling() != null ? null : text;
   }
 
@@ -138,13 +173,15 @@ final class ParsedRow {
   }
 
   private String identity(Cell cell, Object value) {
+    return identity(cell, value, id -> onBranch.contains(cell.column().space + id));
+  }
+
+  private String identity(Cell cell, Object value, Predicate<String> isOnBranch) {
     Column column = cell.column();
     String text = cell.spelling();
     return text == null || column.type == CellType.TEXT || IdSpelling.isPlain(text)
         ? name(value)
-        : Names.checked(
-            requireNonNull(sheet.spellings.get(column.title))
-                .id(text, id -> column.holdsIds() && onBranch.contains(column.space + id)));
+        : Names.checked(requireNonNull(sheet.spellings.get(column.title)).id(text, isOnBranch));
   }
 
   /** Data frames turn a column of integers into doubles once it has a gap. */

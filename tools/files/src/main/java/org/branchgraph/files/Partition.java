@@ -1,5 +1,8 @@
 package org.branchgraph.files;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -22,7 +25,10 @@ import java.util.stream.Stream;
  */
 final class Partition {
   private static final Pattern FOLDER = Pattern.compile("(?<name>[^=]+)=(?<value>.*)");
-  private static final Pattern PART = Pattern.compile("part[-.]\\d.*|data_\\d+\\..*");
+  private static final Pattern PART =
+      Pattern.compile("part[-.]\\d.*|data_\\d+\\..*|\\p{XDigit}{32}-\\d+\\..*");
+  private static final Pattern BACKUP =
+      Pattern.compile("#(?<autosaved>.+)#|(?<saved>.+?)(\\.~\\d+~|~|\\.bak|\\.BAK|\\.orig)");
   private static final Pattern UNDERSCORED_TABLE =
       Pattern.compile("_[^=]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
   private static final Pattern HIDDEN = Pattern.compile("[._][^=]*");
@@ -43,6 +49,15 @@ final class Partition {
       cells.putIfAbsent(unescape(pair.group("name")), NULLS.contains(cell) ? "" : cell);
     }
     return cells;
+  }
+
+  /** The folder above a part, and above those that stand for its cells. */
+  static Path dataSet(Path part) {
+    Path folder = part.toAbsolutePath().normalize().resolveSibling("");
+    while (FOLDER.matcher(String.valueOf(folder.getFileName())).matches()) {
+      folder = requireNonNull(folder.getParent());
+    }
+    return folder;
   }
 
   /** Whether the file is named as those programs name the parts. */
@@ -67,18 +82,52 @@ final class Partition {
     }
     for (Path entry : MoreFiles.listFiles(folder)) {
       String name = String.valueOf(entry.getFileName());
-      if (UNDERSCORED_TABLE.matcher(name).matches()) {
+      if (name.equals("_delta_log")) {
+        checkDeltaLog(entry);
+      } else if (UNDERSCORED_TABLE.matcher(name).matches()) {
         throw new BadFileException(
             entry,
             "a name with _ in front marks what is no part of the data; rename it, or move it away");
-      } else if (HIDDEN.matcher(name).matches()) {
+      }
+      if (HIDDEN.matcher(name).matches()) {
         continue;
       }
       if (Files.isDirectory(entry)) {
         collect(entry, Stream.concat(above.stream(), Stream.of(real)).toList(), parts);
-      } else {
+      } else if (!isBackup(entry, name)) {
         parts.add(entry);
       }
+    }
+  }
+
+  /** Without its original, an editor's copy may hold old rows or the only ones. */
+  private static boolean isBackup(Path file, String name) {
+    Matcher backup = BACKUP.matcher(name);
+    if (!backup.matches()) {
+      return false;
+    }
+    String original = requireNonNullElse(backup.group("saved"), backup.group("autosaved"));
+    if (!Files.exists(file.resolveSibling(original))) {
+      throw new BadFileException(
+          file, "it is named as an editor's backup; move it away, or rename it if it is data");
+    }
+    return true;
+  }
+
+  /** Delta Lake leaves a file in place when it deletes or changes rows, and says so in its log. */
+  private static void checkDeltaLog(Path log) throws IOException {
+    boolean onlyAdds = Files.exists(log.resolve("0".repeat(20) + ".json"));
+    for (Path commit : MoreFiles.listFiles(log)) {
+      if (onlyAdds && commit.toString().endsWith(".json")) {
+        try (Stream<String> actions = Files.lines(commit)) {
+          onlyAdds = actions.noneMatch(action -> action.contains("\"remove\":"));
+        }
+      }
+    }
+    if (!onlyAdds) {
+      throw new BadFileException(
+          log,
+          "the files of this Delta Lake table may hold rows that it has deleted or changed; write the table out as Parquet");
     }
   }
 

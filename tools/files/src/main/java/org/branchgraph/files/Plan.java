@@ -146,6 +146,20 @@ final class Plan {
     }
   }
 
+  /** Refuses to replace props if a null of the row's file leaves in doubt which of them go. */
+  void checkNulls(Fact row, Sheet.Side side, Map<String, Object> stored) {
+    if (staging.options.existing.replaces()) {
+      side.doubtfullyCovered(stored.keySet())
+          .ifPresent(
+              prop ->
+                  refusals.offer(
+                      row,
+                      ("a field that is always null may be a value, or an object that holds %s;"
+                              + " give that prop a field too, or write the table as CSV")
+                          .formatted(BadValue.quote(prop))));
+    }
+  }
+
   private static long bytes(Map<String, Object> props) {
     return Values.encode(props).stream().mapToLong(Prop::getSerializedSize).sum();
   }

@@ -43,6 +43,10 @@ final class Row {
   }
 
   void addTyped(Column column, @Nullable Object tree) {
+    if (column.numeric && column.isOpen() && tree instanceof String text) {
+      addText(column, text.strip(), false);
+      return;
+    }
     try {
       add(
           column,

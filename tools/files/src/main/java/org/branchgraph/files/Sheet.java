@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
@@ -36,17 +38,38 @@ final class Sheet {
     final Set<String> types = new HashSet<>();
     final Set<String> ids = new LinkedHashSet<>();
 
-    /** The names under which some row has an object, or may have had one. */
+    /** The names under which some row has an object. */
     private final Set<String> objects = new HashSet<>();
+
+    /** The fields of JSON that are null, and have no value in any file. They may be objects. */
+    private final Set<String> nulls = new HashSet<>();
+
+    private final Set<String> filled = new HashSet<>();
 
     /** Whether the table has a say on the prop, if only by leaving it empty. */
     boolean covers(String prop) {
       for (int dot = prop.indexOf('.'); dot >= 0; dot = prop.indexOf('.', dot + 1)) {
-        if (objects.contains(prop.substring(0, dot))) {
+        String outer = prop.substring(0, dot);
+        if (objects.contains(outer) || nulls.contains(outer)) {
           return true;
         }
       }
       return columns.containsKey(prop) || objects.contains(prop);
+    }
+
+    /** A stored prop that goes only if a null is an object, though its name holds a value. */
+    Optional<String> doubtfullyCovered(Set<String> stored) {
+      return nulls.stream()
+          .filter(name -> stored.contains(name) && !objects.contains(name))
+          .flatMap(name -> stored.stream().filter(prop -> prop.startsWith(name + ".")))
+          .filter(prop -> !columns.containsKey(prop))
+          .findFirst();
+    }
+
+    private static void poolValues(List<Side> sides) {
+      Set<String> filled = new HashSet<>();
+      sides.forEach(side -> filled.addAll(side.filled));
+      sides.forEach(side -> side.nulls.removeAll(filled));
     }
 
     boolean isOpen(String prop) {
@@ -80,6 +103,9 @@ final class Sheet {
 
   long firstLine;
 
+  /** The parts of one table share it. Tables are numbered in the order of their first files. */
+  int tableNumber;
+
   Sheet(InputFile file, Progress progress) throws IOException {
     this.file = file;
     this.table = file.open();
@@ -98,6 +124,29 @@ final class Sheet {
         noteRole(column);
       }
     }
+  }
+
+  /** Lets the files know of each other, once all have had their first reading. */
+  static void pool(List<Sheet> sheets) {
+    Side.poolValues(sheets.stream().map(sheet -> sheet.entities).toList());
+    Side.poolValues(sheets.stream().map(sheet -> sheet.links).toList());
+    Map<Object, Integer> tables = new HashMap<>();
+    for (Sheet sheet : sheets) {
+      sheet.tableNumber = tables.computeIfAbsent(sheet.tableIdentity(), _ -> tables.size());
+    }
+  }
+
+  /** Parts lie in one data set, and have the same columns, which JSON does not show. */
+  private Object tableIdentity() {
+    boolean named = Partition.isNamedAsPart(file.path());
+    if (!named && file.partition().isEmpty()) {
+      return this;
+    }
+    Object jsonName = named ? "" : String.valueOf(file.path().getFileName());
+    return List.of(
+        Partition.dataSet(file.path()),
+        file.kind(),
+        table instanceof JsonLinesFile ? jsonName : entities.columns.keySet());
   }
 
   Side sideOf(Column column) {
@@ -224,8 +273,10 @@ final class Sheet {
     Column column = cell.column();
     Side side = sideOf(column);
     side.columns.putIfAbsent(column.name, column);
-    if (cell.value() == null && cell.form() == Form.TYPED) {
-      side.objects.add(column.name);
+    if (cell.value() != null) {
+      side.filled.add(column.name);
+    } else if (cell.form() == Form.TYPED && table instanceof JsonLinesFile) {
+      side.nulls.add(column.name);
     }
     if (column.isOpen()) {
       Survey survey = side.surveys.computeIfAbsent(column.name, _ -> new Survey(column));

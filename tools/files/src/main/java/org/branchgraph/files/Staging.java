@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +85,7 @@ final class Staging {
           "no file has the column %s that an option names"
               .formatted(quote(unseenColumns.iterator().next())));
     }
+    Sheet.pool(sheets);
     noteDefaultLinkType();
     Typing.settle(sheets, graph, progress);
     try {
@@ -245,10 +247,11 @@ final class Staging {
     Sheet sheet = sheets.get(file);
     Set<String> onBranch =
         graph.entities(chunk.stream().flatMap(ParsedRow::doubtfulIds).distinct().toList()).keySet();
+    Set<List<String>> storedKeys = storedKeys(chunk);
     long link = firstLink;
     for (Row row : chunk) {
       try {
-        var read = new ParsedRow(sheet, row, onBranch);
+        var read = new ParsedRow(sheet, row, onBranch, storedKeys);
         if (sheet.file.kind().hasEntities()) {
           Entity entity = read.entity();
           byId.add(Fact.of(entity, file, row.line));
@@ -263,6 +266,28 @@ final class Staging {
       }
     }
     progress.add(chunk.size());
+  }
+
+  /** The source, type and key of each stored link that a key with two spellings may mean. */
+  private Set<List<String>> storedKeys(List<Row> chunk) {
+    Set<String> keys = new HashSet<>();
+    Set<String> sources = new HashSet<>();
+    for (Row row : chunk) {
+      List<String> spellings = ParsedRow.doubtfulKeys(row).toList();
+      if (!spellings.isEmpty()) {
+        keys.addAll(spellings);
+        ParsedRow.possibleSources(row).forEach(sources::add);
+      }
+    }
+    Set<List<String>> stored = ConcurrentHashMap.newKeySet();
+    graph.linksFrom(
+        List.copyOf(sources),
+        link -> {
+          if (keys.contains(link.key())) {
+            stored.add(List.of(link.source(), link.type(), link.key()));
+          }
+        });
+    return stored;
   }
 
   private void addLinks(ParsedRow row, int file, long line, long firstNumber) {

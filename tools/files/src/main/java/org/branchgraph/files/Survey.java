@@ -84,6 +84,7 @@ final class Survey {
 
   void add(String cell, boolean quoted, InputFile file, long line) {
     if (cell.isBlank()) {
+      sign(Sign.QUOTED_GAP, quoted);
       return;
     }
     Shape shape = Numerals.shape(cell.strip());

@@ -79,6 +79,9 @@ final class Trees {
               throw new BadValue(
                   "a list of values cannot hold null; fill the gap, or pass --ignore-column");
           case BadValue bad -> throw bad;
+          case String _ when column.numeric && column.isOpen() && !name ->
+              throw new BadValue(
+                  "--number-column does not read a list of text; write its items as numbers");
           case Float real when name && Math.abs(real) >= EXACT_IN_A_FLOAT ->
               throw new BadValue(
                   "%s is a float, and may have lost digits; write it as an integer", real);

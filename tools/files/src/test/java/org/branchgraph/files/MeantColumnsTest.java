@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.files.ImportOptions.DecimalMark;
+import org.branchgraph.files.ImportOptions.Existing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +145,127 @@ class MeantColumnsTest extends RiverTables {
     graph.load(options, Long.MAX_VALUE);
 
     assertThat(graph.entities).containsKeys("Mühle", "Brücke", "Schütz");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,huc\na,Elbe,0101\nb,Oder,0102\nid,owner,zip\nc,Ann,02134\n",
+        "id,name,huc\na,Elbe,0101\nb,Oder,0102\nname,id,zip\nAnn,c,02134\n",
+        "id,2020,2021\na,1,2\nb,3,4\nid,2022,2023\nc,5,6\n"
+      })
+  void aSecondHeaderOfTheSameWidthIsRefused(String table) {
+    assertThatThrownBy(() -> entities(table)).hasMessageContainingAll("line 4", "other columns");
+  }
+
+  @Test
+  void aSecondHeaderOfLinksIsRefused() throws IOException {
+    linkTable("source,target,by\na,b,Ann\nsource,a,Bob\n");
+    assertThatThrownBy(() -> linkTable("source,target,by\na,b,Ann\nsource,target,via\nb,c,pipe\n"))
+        .hasMessageContainingAll("line 3", "other columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name\nIA,Iowa\nID,Idaho\n",
+        "id,language\nx,de\ny,id\n",
+        "id,people\nde,84\nid,280\n",
+        "id   name          state\nx  Elbe  SN\ny Oder BB\n",
+        "id        name\nx Elbe\ny Oder\n",
+        "id   name          state\nx    \"Rio Grande\"\ny    Mittellandkanal NI\n"
+      })
+  void rowsThatOnlyResembleThoseFaultsLoad(String table) throws IOException {
+    options.entities = files(table);
+
+    assertThat(Staged.of(options).entities()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id   name          state\nr1   Elbe          SN\nr2   Rio Grande\n",
+        "id   name        state  km\nr1   Elbe        SN     1\nr2   Rio Grande         2\n",
+        "id        name  state\nr1        Elbe     SN\nr2  Rio Grande\n",
+        "id          state\nElbe        SN\nRio Grande\n"
+      })
+  void aNameWithASpaceDoesNotFillTheNextAlignedColumn(String table) {
+    assertThatThrownBy(() -> entities(table)).hasMessageContainingAll("line 3", "'Rio Grande'");
+  }
+
+  @Test
+  void aJsonRowWithoutATargetDoesNotTakeItsPropForOne() throws IOException {
+    String rows = "{\"source\":\"a\",\"target\":\"b\",\"to\":2020}\n{\"source\":\"b\",\"to\":2021}";
+    assertThatThrownBy(() -> linkTable(rows)).hasMessageContainingAll("line 2", "--target-column");
+    linkTable("{\"source\":\"b\",\"target\":\"c\"}\n{\"from\":\"c\",\"to\":\"d\"}");
+    options.targetColumn = "target";
+    linkTable(rows);
+
+    assertThat(graph.shownLinks()).containsExactly("a>b:0{to=2020}", "b>c:0{}", "c>d:0{}");
+  }
+
+  @Test
+  void textInJsonIsReadAsNumbersOnRequest() throws IOException {
+    options.numberColumns = List.of("km");
+    entities("{\"id\":\"x\",\"km\":\"1.5\"}\n{\"id\":\"y\",\"props\":{\"km\":\"2\"}}\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("km", 1.5));
+    assertThat(graph.props("y")).isEqualTo(Map.of("km", 2.0));
+    assertThatThrownBy(() -> entities("{\"id\":\"x\",\"km\":\"far\"}"))
+        .hasMessageContaining("is no number");
+    assertThatThrownBy(() -> entities("{\"id\":\"x\",\"km\":[\"1\"]}"))
+        .hasMessageContaining("--number-column");
+  }
+
+  @Test
+  void blanksInQuotesAreTextUnlessTheyStandAmongNumbers() throws IOException {
+    entities("id,mark,km\nx,\"\n\",\" \"\ny,\"  \",2\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("mark", "\n"));
+    assertThat(graph.props("y")).isEqualTo(Map.of("mark", "  ", "km", 2L));
+  }
+
+  @Test
+  void aKeyIsSpelledAsOnTheBranch() throws IOException {
+    linkTable("key,source,target,q\n1.0,a,b,5\n1.5,a,b,6\n");
+    linkTable("key,source,target,q\n1.0,c,d,5\n");
+    options.existing = Existing.UPDATE;
+    linkTable("key,source,target,q\n1.0,a,b,7\n");
+    linkTable("key,source,target,q\n1.0,c,d,8\n2.5,c,d,9\n");
+
+    assertThat(graph.shownLinks())
+        .containsExactly("a>b:1.0{q=7}", "a>b:1.5{q=6}", "c>d:1{q=8}", "c>d:2.5{q=9}");
+  }
+
+  @Test
+  void aNullAmongValuesIsNoObject() throws IOException {
+    entities("id,flow,flow.max\nx,1.5,9.5\ny,2.5,8.5\n");
+    options.existing = Existing.REPLACE;
+    entities("{\"id\":\"x\",\"flow\":1.6}\n{\"id\":\"y\",\"flow\":null}\n");
+    entities("{\"id\":\"x\",\"flow\":1.6}\n", "{\"id\":\"y\",\"flow\":null}\n");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("flow", 1.6, "flow.max", 9.5));
+    assertThat(graph.props("y")).isEqualTo(Map.of("flow.max", 8.5));
+  }
+
+  @Test
+  void aNullThatMayBeAValueOrAnObjectIsRefused() throws IOException {
+    entities("id,flow,flow.max\nx,1.5,9.5\n");
+    linkTable("source,target,flow,flow.max\na,b,1.5,9.5\n");
+    options.existing = Existing.REPLACE;
+
+    assertThatThrownBy(() -> linkTable("{\"source\":\"a\",\"target\":\"b\",\"flow\":null}"))
+        .hasMessageContainingAll("line 1", "'flow.max'");
+    options.links = List.of();
+    assertThatThrownBy(() -> entities("{\"id\":\"x\",\"flow\":null}"))
+        .hasMessageContainingAll("line 1", "'flow.max'");
+  }
+
+  private void linkTable(String table) throws IOException {
+    options.entities = List.of();
+    options.links = files(table);
+    options.missing = ImportOptions.Missing.CREATE;
+    graph.load(options, Long.MAX_VALUE);
   }
 
   private void entities(String... tables) throws IOException {

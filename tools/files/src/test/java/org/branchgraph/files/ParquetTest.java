@@ -106,6 +106,17 @@ class ParquetTest {
         .containsExactly("ab", "ac", "bc");
   }
 
+  @Test
+  void aNullIsNoStructure() throws IOException {
+    var graph = new MemoryGraph();
+    graph.put("b", "", Map.of("tags", "{}", "tags.count", 0L, "box.x", 1.5));
+    options.entities = List.of(copy("nested", "nested"));
+    options.existing = ImportOptions.Existing.REPLACE;
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(graph.props("b")).containsOnlyKeys("line", "tags.count");
+  }
+
   private Staged read(String fixture) throws IOException {
     options.entities = List.of(copy(fixture, fixture));
     return Staged.of(options);

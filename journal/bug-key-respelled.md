@@ -1,0 +1,13 @@
+# A correction of the link with the key `1.0` added one with the key `1`
+
+**Found by** a model, testing independently.
+
+**How it showed.** After keys `1.0` and `1.5`, `--update` with only the first row left three links.
+
+**Cause.** The branch was asked for the spelling of ids, but not of keys.
+
+**Fix.** The stored links of the row's source and type decide a key's spelling.
+
+**Cost.** For each 1,024 rows with such keys, the links of their sources are read once more.
+
+**Test.** `MeantColumnsTest.aKeyIsSpelledAsOnTheBranch`.

@@ -1,0 +1,15 @@
+# A second header of the same width loaded as a row
+
+**Found by** a model, testing independently.
+
+**How it showed.** `id,name,huc` joined with `id,owner,zip` gave an entity `id`, and owners as names.
+
+**Cause.** Only the same set of titles was known as a header.
+
+**Fix.** A row is refused if it repeats the title of the ids, or of both ends, in place or beside another title, and has no number under a word.
+
+**Cost.** A true row such as `id,Indonesian` under `id,name` needs `--no-header`, `--skip-lines` and `--columns`. A second header that spells its ids otherwise cannot be told from a row.
+
+**Tried, or weighed and dropped.** Matching in any case would refuse `ID,Idaho`.
+
+**Test.** `MeantColumnsTest.aSecondHeaderOfTheSameWidthIsRefused`, `aSecondHeaderOfLinksIsRefused` and `rowsThatOnlyResembleThoseFaultsLoad`.

@@ -1,0 +1,15 @@
+# A folder gave rows from backups and from files that Delta Lake had removed
+
+**Found by** a model, testing independently, as a lead. A test then confirmed it.
+
+**How it showed.** `g.csv~` overrode `g.csv`, and an overwritten Delta table gave its old rows too.
+
+**Cause.** Only names that begin with `.` or `_` were left out.
+
+**Fix.** A backup is left out beside its original, and refused without it. A Delta table is refused unless its log is whole and removes nothing.
+
+**Cost.** Such a table has to be written out first. A file that a failed Delta write left behind is still read.
+
+**Tried, or weighed and dropped.** Following the log needs checkpoints and deletion vectors, which would be a new feature.
+
+**Test.** `FoldersTest.anEditorsCopyIsNoPartOfTheData` and `aDeltaTableIsRefusedOnceItHasReplacedAFile`.
