@@ -22,6 +22,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.Descents;
 import org.branchgraph.core.sync.GlobalBranch;
 import org.branchgraph.core.sync.LostCopies;
+import org.branchgraph.core.sync.RivalHistories;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,14 @@ final class MergeBase {
             other -> !other.equals(holder) && isHeldInEffect(other, view(holder), its));
       }
     }
+    RivalHistories rivals = new RivalHistories(catalog, source, target);
     for (GlobalSnapshot base : candidates) {
+      if (rivals.mayPartBefore(base, offered, held)) {
+        throw EXPIRED.because(
+            ("the sides come from two histories of one cluster, which parted at a return to a cold copy or a revival,"
+                    + " and only one has %s; take what you need with `diff` or `export`")
+                .formatted(stored.describe(base)));
+      }
       GlobalBranch branch = GlobalBranch.of(base);
       long later = Math.max(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L));
       if (stored.isLost(view(base))

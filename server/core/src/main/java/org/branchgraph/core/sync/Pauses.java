@@ -8,6 +8,7 @@ import com.google.protobuf.Int64Value;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.branchgraph.api.Losses;
@@ -57,6 +58,11 @@ final class Pauses {
       }
     }
     return all;
+  }
+
+  /** A pause starts at a plan, and stays on record for longer. 0 if there is none. */
+  long lastStartBefore(long stamp) {
+    return Objects.requireNonNullElse(pauses.lowerKey(stamp), 0L);
   }
 
   boolean includes(long stamp) {

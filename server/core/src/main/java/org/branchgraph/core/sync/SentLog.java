@@ -114,6 +114,12 @@ final class SentLog {
         : HexFormat.fromHexDigitsToLong(plans.lastKey());
   }
 
+  /** The stamp of the last plan on record before this one; 0 for none. */
+  long lastBefore(long stamp) {
+    SortedMap<String, Sending> earlier = plans.headMap(key(stamp));
+    return earlier.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(earlier.lastKey());
+  }
+
   /** Whether the last plan was made in this era of the clock, and this epoch of the catalog. */
   boolean endsIn(long era) {
     Sending last = plans.isEmpty() ? null : plans.lastEntry().getValue();
