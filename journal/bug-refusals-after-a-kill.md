@@ -19,7 +19,7 @@ The second row's collapse came beside a build on the same cores, but it is what 
 **Still open.** Where the survivors have no processor time to spare, some calls are refused. The power cut on 60 machines was not repeated.
 
 **One hot entity** is as before. `main-only.json` on 20,000 entities gave strong transactions a p99 of 7.1 s and 11,365 refusals of all kinds at 4,000 commits a second, and 5.7 s and none at 2,000, on the same contended cores.
-Transactions that read and write one entity [take turns](lock-table.md), each for a few round trips, so any higher rate must queue or be refused. `add` and `require` take no turns.
+Transactions that read and write one entity [take turns](lock-table.md), each for a few round trips, so any higher rate must queue or be refused. `add` and `require` take no turns. A crowd that waits for its answers is [now served](bug-crowd-at-one-entity.md).
 
 **Cost.** A slowly growing overload is shed up to 4 s later.
 

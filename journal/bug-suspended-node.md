@@ -16,6 +16,7 @@ What remains is a client that was suspended together with its node, or one that 
 Take two runs in which the machine is cut off at some moment. In one it goes on at once; in the other it first stands still for an hour, with client, node and all clocks, while the others commit.
 Both programs see the same messages and the same clocks in both, so they give the same age, which is an hour too low in the second. If the machine is not cut off, the runs are the same until a peer's next message.
 The only true answers are a round trip for every weak read, and the greatest age for every read in a partition. That is a strong read, and an age that says nothing.
+A later look for a clock that runs on thought only of the hardware clock, which some hypervisors tie to the host's. Others have none, and it would have to be read for every weak read, so it was not tried.
 
 **Cost.** A new client of a node that is cut off is not told how old its snapshot is, only that it may be of any age. A client with the wrong time makes its node compare clocks, once in 10 s. At first there was no such limit, and a tester's pings held up everybody's weak reads (`aClientWithTheWrongTimeDoesNotHoldUpOthersWeakReads`).
 

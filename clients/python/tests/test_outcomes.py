@@ -193,6 +193,14 @@ def test_run_repeats_a_transaction_that_a_sweep_has_outrun(nodes: list[Scripted]
     assert main_of(nodes[0]).run(lambda tx: tx.snapshot, "weak") == 7
 
 
+def test_run_queues_again_for_a_busy_entity(nodes: list[Scripted]) -> None:
+    refusal = problem(graph_pb2.UNAVAILABLE)
+    refusal.problem.contended = True
+    replies = [Reply(snapshot=7), *[refusal] * 20]
+    nodes[0].script = lambda request: replies.pop()
+    assert main_of(nodes[0]).run(lambda tx: tx.snapshot, "weak") == 7
+
+
 def test_a_large_request_is_waited_for_although_an_earlier_one_was_answered(
     nodes: list[Scripted],
 ) -> None:

@@ -9,7 +9,14 @@ from typing import Any, Literal, Protocol, TypeVar
 from branchgraph import _bulk, _changes, _compare, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
-from branchgraph._errors import Conflict, Expired, InvalidArgument, NodeLost, Unimplemented
+from branchgraph._errors import (
+    Conflict,
+    Contended,
+    Expired,
+    InvalidArgument,
+    NodeLost,
+    Unimplemented,
+)
 from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import Nodes, backoff
 from branchgraph._transaction import Transaction
@@ -90,17 +97,19 @@ class Branch:
         again, so it should have no other effects. One that has itself committed never runs again.
         """
         begin = self._begin(isolation)
-        lost_nodes, expiries = itertools.count(1), itertools.count(1)
+        lost_nodes, expiries, queuings = itertools.count(1), itertools.count(1), itertools.count(1)
         while True:
             transaction = self._transaction(begin, rerunnable=True)
             try:
                 with transaction:
                     result = work(transaction)
                 return result
-            except (Conflict, Expired, NodeLost) as error:
+            except (Conflict, Contended, Expired, NodeLost) as error:
                 if isinstance(error, Conflict):
                     begin.retries += 1
                     spent = begin.retries > _RETRIES_MAX
+                elif isinstance(error, Contended):
+                    spent = next(queuings) > _RETRIES_MAX
                 elif isinstance(error, Expired):  # As when a sweep has outrun it.
                     spent = next(expiries) > _EXPIRIES_MAX
                 else:

@@ -23,6 +23,10 @@ class Overloaded(Unavailable):
     """The node works, but has too much to do. If it leads the data, no other node can help."""
 
 
+class Contended(Unavailable):
+    """Others took all turns at a busy entity while the transaction waited for one."""
+
+
 class NodeLost(Unavailable):
     """No answer came from a node. Another node may well give one."""
 
@@ -132,6 +136,8 @@ _BY_STATUS: dict[grpc.StatusCode, type[Error]] = {
 def from_problem(problem: graph_pb2.Problem) -> Error:
     if problem.cut_off:
         return CutOff(problem.message, list(problem.unreached))
+    if problem.contended:
+        return Contended(problem.message)
     if problem.overloaded:
         return Overloaded(problem.message)
     return _BY_CODE.get(problem.code, Error)(problem.message)

@@ -46,18 +46,20 @@ class Link(_message.Message):
     def __init__(self, source: _Optional[str] = ..., type: _Optional[str] = ..., target: _Optional[str] = ..., key: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ...) -> None: ...
 
 class Problem(_message.Message):
-    __slots__ = ["code", "cut_off", "message", "overloaded", "unreached"]
+    __slots__ = ["code", "contended", "cut_off", "message", "overloaded", "unreached"]
     CODE_FIELD_NUMBER: _ClassVar[int]
+    CONTENDED_FIELD_NUMBER: _ClassVar[int]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     UNREACHED_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
+    contended: bool
     cut_off: bool
     message: str
     overloaded: bool
     unreached: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., overloaded: bool = ..., cut_off: bool = ..., unreached: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., overloaded: bool = ..., cut_off: bool = ..., unreached: _Optional[_Iterable[str]] = ..., contended: bool = ...) -> None: ...
 
 class Prop(_message.Message):
     __slots__ = ["name", "value"]

@@ -24,7 +24,9 @@ public class BranchgraphException extends RuntimeException {
   }
 
   static BranchgraphException of(Problem problem) {
-    return of(problem.getCode(), problem.getMessage());
+    return problem.getContended()
+        ? new ContendedException(problem.getMessage())
+        : of(problem.getCode(), problem.getMessage());
   }
 
   /** The error of a failed call: the node's own if it answered, else the transport's. */

@@ -21,12 +21,16 @@ final class Runner {
   private int lostNodes;
   private int expiries;
 
+  /** None for {@link #runAsync}: its callers do not wait, so nothing else would bound the queue. */
+  private int queuingsLeft;
+
   Runner(IntFunction<Transaction> begin, long timeoutNanos) {
     this.begin = begin;
     this.timeoutNanos = timeoutNanos;
   }
 
   <T extends @Nullable Object> T run(Function<Transaction, T> work) {
+    queuingsLeft = RETRIES_MAX;
     while (true) {
       Transaction transaction = begin.apply(retries);
       try (transaction) {
@@ -81,6 +85,9 @@ final class Runner {
     }
     if (error instanceof ExpiredException) {
       return ++expiries <= EXPIRIES_MAX; // As when a sweep has outrun it.
+    }
+    if (error instanceof ContendedException) {
+      return queuingsLeft-- > 0;
     }
     return error instanceof ConflictException && ++retries <= RETRIES_MAX;
   }

@@ -166,6 +166,23 @@ class OutcomesTest {
   }
 
   @Test
+  void runQueuesAgainForABusyEntityButRunAsyncIsRefused() {
+    Reply.Builder refusal = problem(ErrorCode.UNAVAILABLE);
+    refusal.getProblemBuilder().setContended(true);
+    var refusals = new AtomicInteger(20);
+    first.script =
+        request ->
+            request.hasBegin() && refusals.getAndDecrement() > 0 ? refusal : readOrCommit(request);
+    Branch main = connect(Duration.ofMinutes(1), first.address());
+
+    assertThatThrownBy(() -> main.runAsync(Isolation.STRONG, tx -> tx.getAsync("a", false)).join())
+        .hasCauseInstanceOf(UnavailableException.class);
+    boolean missing = main.run(Isolation.STRONG, tx -> tx.get("a").isEmpty());
+
+    assertThat(missing).isTrue();
+  }
+
+  @Test
   void aLongComputationDoesNotKeepRunFromLeavingALostNode() {
     Duration timeout = Duration.ofSeconds(20);
     first.script =

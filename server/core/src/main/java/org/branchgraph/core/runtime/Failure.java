@@ -37,7 +37,9 @@ public final class Failure extends RuntimeException {
     /**
      * Nothing was done: the commit might be stamped below an acknowledged one of the same record.
      */
-    UNORDERED(ErrorCode.UNAVAILABLE);
+    UNORDERED(ErrorCode.UNAVAILABLE),
+    /** Nothing was done: other transactions took all turns at an entity. */
+    CONTENDED(ErrorCode.UNAVAILABLE);
 
     private final ErrorCode code;
 
@@ -89,6 +91,7 @@ public final class Failure extends RuntimeException {
         .setMessage(reason)
         .setOverloaded(kind == Kind.OVERLOADED)
         .setCutOff(kind == Kind.CUT_OFF)
+        .setContended(kind == Kind.CONTENDED)
         .build();
   }
 }

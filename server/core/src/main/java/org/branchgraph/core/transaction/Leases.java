@@ -1,6 +1,6 @@
 package org.branchgraph.core.transaction;
 
-import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+import static org.branchgraph.core.runtime.Failure.Kind.CONTENDED;
 
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,7 +80,7 @@ final class Leases {
         return stamp;
       }
     }
-    throw LOCKED.because("many transactions are queuing for the same entity");
+    throw CONTENDED.because("many transactions are queuing for the same entity");
   }
 
   private long ask(long position, TurnRequest request, Deadline deadline) {

@@ -10,9 +10,11 @@ public final class ClientError extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;
+  private boolean contended;
 
   ClientError(Problem problem) {
     this(problem.getCode(), problem.getMessage());
+    contended = problem.getContended();
   }
 
   ClientError(ErrorCode code, String message) {
@@ -33,5 +35,9 @@ public final class ClientError extends RuntimeException {
 
   public ErrorCode code() {
     return code;
+  }
+
+  public boolean isContended() {
+    return contended;
   }
 }

@@ -225,6 +225,38 @@ class ContentionTest {
   }
 
   @Test
+  void aCrowdThatOneEntityCannotServeWithinATimeoutIsToldToQueueAgainAndAllCommits() {
+    Seeds.run(
+        2,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(3)).client().withTimeout(2000).branch("main");
+          main.write(tx -> tx.create("hot", "Account", Map.of("amount", 0)));
+          world.network().setDelay(2, 4);
+          Promise.awaitAll(
+              IntStream.range(0, 400).mapToObj(i -> world.start(() -> runRaise(main))).toList());
+
+          assertThat(main.strong().number("hot", "amount")).isEqualTo(400);
+        });
+  }
+
+  /** As the clients' {@code run}, which repeats no other refusal. */
+  private static void runRaise(SimBranch main) {
+    while (true) {
+      SimTransaction tx = main.strong();
+      try {
+        raiseFirst(tx, List.of("hot"));
+        tx.commit();
+        return;
+      } catch (ClientError error) {
+        if (error.code() != ErrorCode.CONFLICT && !error.isContended()) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  @Test
   void theQueueThatAnOutageLeavesAtABusyEntityIsGoneTenSecondsLater() {
     Seeds.run(
         4,
