@@ -1,6 +1,6 @@
 # After `revive`, a new fork showed the records of a lost one
 
-**Found by** a model, reading the code while it fixed [rival revivals](bug-rival-revivals.md). The simulation then showed it in 3 of 3 seeds.
+**Found by** a model, reading the code while it fixed [rival revivals](bug-rival-revivals.md). The simulation then showed it in 3 of 3 seeds. Another model, testing independently, showed it on real processes with one revival.
 
 **How it showed.** 200 forks were made and written, and the catalog was then revived from a node that had missed them. Some of the next 200 forks held entities that nobody had written there.
 

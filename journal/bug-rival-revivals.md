@@ -23,7 +23,7 @@ What stays of it: the revival's number leaps at random, and incarnations start f
 
 **A wrong guess.** Raising a node's last incarnation just to that of a confirmed member. The next one was then one that the first history had used for another shard, and was barred: 2 of 4 seeds never refilled.
 
-**Two gaps in the first version,** which a test then showed. If a shard's old members are confirmed although the first history had revived it, the row lists the first survivor's former member, which is barred; it now says so, and the steward replaces it.
+**Two gaps in the first version,** which a test then showed. A model, testing independently, found the first on real processes too. If a shard's old members are confirmed although the first history had revived it, the row lists the first survivor's former member, which is barred; it now says so, and the steward replaces it.
 And a gateway that had meanwhile heard the first history's leader kept its higher term; a leader's status now names its revival.
 
 **Cost.** One change of the catalog for each shard after its revival. If the second survivor's clock is behind the time of the first revival, the first prevails, and the second's commits are set aside. Two revivals in the same second still mix.
