@@ -160,6 +160,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [add-conflicts-after-a-read](bug-add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
 | [age-across-eras](bug-age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
 | [age-before-large-merge](bug-age-before-large-merge.md) | A read from before a large merge claimed to be the present |
+| [aligned-name-fills-next-column](bug-aligned-name-fills-next-column.md) | An aligned name with a space filled the next column |
 | [backup-makes-lost-stamp-trusted](bug-backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
 | [base-of-a-third-branch-is-not-synced](bug-base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [branch-of-another-cluster](bug-branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
@@ -202,7 +203,10 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [encoding-garbles-utf8](bug-encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](bug-end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
+| [export-ends-a-backups-pins](bug-export-ends-a-backups-pins.md) | An export that ended during a backup released the backup's snapshots |
+| [export-since-of-mirrors](bug-export-since-of-mirrors.md) | `sync --export --since` of mirrors wrote a set that could never be applied |
 | [export-since-refused](bug-export-since-refused.md) | An export was refused for a branch that the earlier one lacked |
+| [failed-exports-drop-the-base](bug-failed-exports-drop-the-base.md) | Four failed exports made the source forget the last good one |
 | [false-past-through-fork](bug-false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [first-row-misjudged](bug-first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [flush-returns-early](bug-flush-returns-early.md) | A flush that overlapped another could return before its data was on disk |
@@ -250,11 +254,13 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [joined-csv](bug-joined-csv.md) | CSV files that were joined end to end gave ghost ids, or lost a table |
 | [joining-threads-hangs](bug-joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
 | [json-integers-become-text](bug-json-integers-become-text.md) | Integers in JSON and Parquet became text |
+| [json-prop-taken-for-target](bug-json-prop-taken-for-target.md) | A JSON row without `target` took its prop `to` for it |
 | [junction-reach-takes-other-links](bug-junction-reach-takes-other-links.md) | A reach between junctions took another's link, and later removed it |
 | [junction-reach-with-new-key](bug-junction-reach-with-new-key.md) | A reach between junctions doubled its link when its key was corrected |
 | [junction-table-removes-hand-made-links](bug-junction-table-removes-hand-made-links.md) | `--replace-all` of reaches between junctions removed hand-made links |
 | [junction-takes-link-of-another-type](bug-junction-takes-link-of-another-type.md) | A reach without its link took a user's link of another type |
 | [kept-reads-outlive-revival](bug-kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
+| [key-respelled](bug-key-respelled.md) | A correction of the link with the key `1.0` added one with the key `1` |
 | [keyed-river-link-of-unlisted-type](bug-keyed-river-link-of-unlisted-type.md) | A keyed river row left its old link if no row had that type any more |
 | [keys-and-empty-parts-widen-replace](bug-keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
 | [landed-merge-is-not-found](bug-landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
@@ -295,6 +301,8 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [naive-pandas-timestamp](bug-naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [new-client-waits-for-frozen-node](bug-new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
 | [notes-dir-under-up](bug-notes-dir-under-up.md) | `up` could not put the notes on another volume |
+| [null-removes-dotted-props](bug-null-removes-dotted-props.md) | A null made `--replace` remove props with dotted names |
+| [number-column-leaves-json-text](bug-number-column-leaves-json-text.md) | `--number-column` left text in JSON as it was |
 | [old-command-restores-new-backup](bug-old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
 | [old-folder-serves-revoked-token](bug-old-folder-serves-revoked-token.md) | A node on an old folder served reads to a revoked token |
 | [old-imports-from-mirrors](bug-old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
@@ -311,6 +319,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [partial-backup-vouches-for-other-names](bug-partial-backup-vouches-for-other-names.md) | A backup of one branch let a restored source replace other branches' mirrors |
 | [partial-river-file-removes-channels](bug-partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [partner-with-at-sign](bug-partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
+| [parts-override-each-other](bug-parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
 | [plain-backup-is-not-of-all](bug-plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
 | [probe-fails-on-a-slow-machine](bug-probe-fails-on-a-slow-machine.md) | `probe reservoir` failed on a slow machine |
 | [prop-named-bytes](bug-prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
@@ -322,6 +331,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [put-of-empty-content](bug-put-of-empty-content.md) | A put of empty content kept the old |
 | [put-on-collected-id-wipes](bug-put-on-collected-id-wipes.md) | A put on a collected id made the merge wipe the target's entity |
 | [puts-starve](bug-puts-starve.md) | Many puts never committed beside one writer |
+| [quoted-blanks-dropped](bug-quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
 | [receipts-of-a-vast-run](bug-receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
 | [refill-beside-set-aside](bug-refill-beside-set-aside.md) | A node over half full cannot refill beside its set-aside data |
 | [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
@@ -368,6 +378,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [run-repeats-after-its-commit](bug-run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
 | [scrubbed-damage-stays](bug-scrubbed-damage-stays.md) | A damaged segment of the log stayed on a node that was cut off |
 | [second-founding](bug-second-founding.md) | Seeds on new disks founded a second cluster |
+| [second-header-of-same-width](bug-second-header-of-same-width.md) | A second header of the same width loaded as a row (partly open) |
 | [second-rescue-replays](bug-second-rescue-replays.md) | A second study of a lost history brought its commits again |
 | [segment-for-each-start](bug-segment-for-each-start.md) | Each short life left a segment behind |
 | [set-and-add-are-refused](bug-set-and-add-are-refused.md) | Weak commits that set and add on the same entities were refused |
@@ -380,6 +391,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [split-just-before-a-cut](bug-split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
 | [split-missed-by-revival](bug-split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
 | [staged-commit-in-part](bug-staged-commit-in-part.md) | A large delete or sweep was applied in part |
+| [stale-files-in-a-folder](bug-stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
 | [stale-mirror](bug-stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
 | [stamp-lacks-an-unread-shard](bug-stamp-lacks-an-unread-shard.md) | A weak snapshot's stamp lacked old commits of a shard that it had not read |
 | [stamp-of-an-earlier-era](bug-stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |

@@ -1,4 +1,4 @@
-# A second header of the same width loaded as a row
+# A second header of the same width loaded as a row (partly open)
 
 **Found by** a model, testing independently.
 
@@ -12,4 +12,4 @@
 
 **Tried, or weighed and dropped.** Matching in any case would refuse `ID,Idaho`.
 
-**Test.** `MeantColumnsTest.aSecondHeaderOfTheSameWidthIsRefused`, `aSecondHeaderOfLinksIsRefused` and `rowsThatOnlyResembleThoseFaultsLoad`.
+**Test.** `MeantColumnsTest.aSecondHeaderOfTheSameWidthIsRefused`, `aSecondHeaderOfLinksIsRefused` and `rowsThatOnlyResembleThoseFaultsLoad`. `aSecondHeaderThatNamesItsIdsOtherwiseIsRefused` is expected to fail.

@@ -6,10 +6,10 @@
 
 **Cause.** Only names that begin with `.` or `_` were left out.
 
-**Fix.** A backup is left out beside its original, and refused without it. A Delta table is refused unless its log is whole and removes nothing.
+**Fix.** A backup is left out beside its original, and refused without it. A Delta table is refused unless its log is whole, removes nothing, and adds every file.
 
-**Cost.** Such a table has to be written out first. A file that a failed Delta write left behind is still read.
+**Cost.** Such a table has to be written out first.
 
 **Tried, or weighed and dropped.** Following the log needs checkpoints and deletion vectors, which would be a new feature.
 
-**Test.** `FoldersTest.anEditorsCopyIsNoPartOfTheData` and `aDeltaTableIsRefusedOnceItHasReplacedAFile`.
+**Test.** `FoldersTest.anEditorsCopyIsNoPartOfTheData`, `aFileThatAFailedDeltaWriteLeftIsRefused` and `aDeltaTableIsRefusedOnceItHasReplacedAFile`.

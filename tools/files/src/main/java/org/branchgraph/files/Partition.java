@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ final class Partition {
       Pattern.compile("#(?<autosaved>.+)#|(?<saved>.+?)(\\.~\\d+~|~|\\.bak|\\.BAK|\\.orig)");
   private static final Pattern UNDERSCORED_TABLE =
       Pattern.compile("_[^=]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
+  private static final Pattern DELTA_FILE =
+      Pattern.compile("\"path\":\\s*\"(?:[^\"]*/)?([^\"/]*)\"");
   private static final Pattern HIDDEN = Pattern.compile("[._][^=]*");
   private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "");
 
@@ -80,11 +83,10 @@ final class Partition {
     if (above.stream().anyMatch(each -> each.startsWith(real))) {
       throw new BadFileException(folder, "it is a link to a folder above it; remove the link");
     }
+    int first = parts.size();
     for (Path entry : MoreFiles.listFiles(folder)) {
       String name = String.valueOf(entry.getFileName());
-      if (name.equals("_delta_log")) {
-        checkDeltaLog(entry);
-      } else if (UNDERSCORED_TABLE.matcher(name).matches()) {
+      if (UNDERSCORED_TABLE.matcher(name).matches()) {
         throw new BadFileException(
             entry,
             "a name with _ in front marks what is no part of the data; rename it, or move it away");
@@ -97,6 +99,10 @@ final class Partition {
       } else if (!isBackup(entry, name)) {
         parts.add(entry);
       }
+    }
+    Path log = folder.resolve("_delta_log");
+    if (Files.isDirectory(log)) {
+      checkDeltaLog(log, parts.subList(first, parts.size()));
     }
   }
 
@@ -114,20 +120,27 @@ final class Partition {
     return true;
   }
 
-  /** Delta Lake leaves a file in place when it deletes or changes rows, and says so in its log. */
-  private static void checkDeltaLog(Path log) throws IOException {
+  /** Delta Lake leaves a file in place when it changes its rows, or fails to commit it. */
+  private static void checkDeltaLog(Path log, List<Path> parts) throws IOException {
     boolean onlyAdds = Files.exists(log.resolve("0".repeat(20) + ".json"));
+    Set<String> added = new HashSet<>();
     for (Path commit : MoreFiles.listFiles(log)) {
       if (onlyAdds && commit.toString().endsWith(".json")) {
-        try (Stream<String> actions = Files.lines(commit)) {
-          onlyAdds = actions.noneMatch(action -> action.contains("\"remove\":"));
-        }
+        String actions = Files.readString(commit);
+        onlyAdds = !actions.contains("\"remove\":");
+        DELTA_FILE.matcher(actions).results().forEach(at -> added.add(unescape(at.group(1))));
       }
     }
     if (!onlyAdds) {
       throw new BadFileException(
           log,
           "the files of this Delta Lake table may hold rows that it has deleted or changed; write the table out as Parquet");
+    }
+    for (Path part : parts) {
+      if (!added.contains(String.valueOf(part.getFileName()))) {
+        throw new BadFileException(
+            part, "the Delta Lake table's log does not add it; move it away");
+      }
     }
   }
 

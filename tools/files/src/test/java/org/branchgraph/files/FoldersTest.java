@@ -109,6 +109,16 @@ class FoldersTest {
     assertThatThrownBy(() -> Staged.of(options)).hasMessageContaining("Delta Lake");
   }
 
+  @Test
+  void aFileThatAFailedDeltaWriteLeftIsRefused() throws IOException {
+    write("year=2020/part-0.csv", "id\ng\n");
+    write("year=2020/part-1.csv", "id\nnever committed\n");
+    write(
+        "_delta_log/00000000000000000000.json", "{\"add\":{\"path\":\"year=2020/part-0.csv\"}}\n");
+
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("part-1", "Delta Lake");
+  }
+
   private void write(String name, String text) throws IOException {
     Path path = dir.resolve(name);
     Files.createDirectories(path.getParent());

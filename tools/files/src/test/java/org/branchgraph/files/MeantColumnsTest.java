@@ -14,6 +14,7 @@ import org.branchgraph.files.ImportOptions.Existing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An option or a name means the column that its writer meant, and a cell the value. */
 class MeantColumnsTest extends RiverTables {
@@ -156,6 +157,13 @@ class MeantColumnsTest extends RiverTables {
       })
   void aSecondHeaderOfTheSameWidthIsRefused(String table) {
     assertThatThrownBy(() -> entities(table)).hasMessageContainingAll("line 4", "other columns");
+  }
+
+  @Test
+  @ExpectedToFail("it may as well be a row, as ID,Idaho is under id,name")
+  void aSecondHeaderThatNamesItsIdsOtherwiseIsRefused() {
+    assertThatThrownBy(() -> entities("id,name\na,Elbe\nID,Owner\nc,Ann\n"))
+        .hasMessageContaining("line 3");
   }
 
   @Test
