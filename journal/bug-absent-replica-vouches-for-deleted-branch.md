@@ -9,7 +9,8 @@ from the start of the absence. But neither of the two feeds the replica. Its lea
 
 **The fix.** The short cut is gone. The 2 s always count from the moment at which the shard's leader logged the deletion. The short cut had been [narrowed once before](deleted-names.md#a-wrong-guess), for a like reason.
 
-**The cost.** While a node is down or cut off, deleting, undeleting or protecting a branch that has a replica there takes 2.1 s, and so does a fork that takes a name which was just freed. Such calls do not wait for each other.
+**The cost.** While a node is down or cut off, deleting, undeleting or protecting a branch that has a replica there takes 2.1 s, and so does a fork that takes a name which was just freed. Such calls do not wait for each other, but `branch delete` sends 16 at a time:
+with a node down, a model that tested the fix deleted 320 forks in 45 and 47 s, against 3.3 s before, and 4.1 s with all nodes up.
 
 **What failed.** The first guess was that the look-up asks twice whether the node is cut off, and that the network had healed in between. A trace showed that it had not.
 The first three drafts of the test passed on the old code, because a steward waits 5 s longer before it records the absence of a node that it has never heard.
