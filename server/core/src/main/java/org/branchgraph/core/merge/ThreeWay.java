@@ -2,6 +2,8 @@ package org.branchgraph.core.merge;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -179,8 +181,7 @@ final class ThreeWay {
   }
 
   private void mergeLinks(List<Change> changes) {
-    List<@Nullable ByteString> inTarget =
-        sides.target().values(Lists.transform(changes, Change::key));
+    List<@Nullable ByteString> inTarget = linksInTarget(changes);
     reroutes.examine(changes, inTarget);
     Set<ByteString> unexplained =
         sides
@@ -209,6 +210,25 @@ final class ThreeWay {
       }
     }
     revive(revived);
+  }
+
+  /**
+   * A user who deletes an entity leaves the remains of the links to it, which would have gone with
+   * it had they been live. That matters where the source has written one.
+   */
+  private List<@Nullable ByteString> linksInTarget(List<Change> changes) {
+    List<@Nullable ByteString> values =
+        new ArrayList<>(sides.target().values(Lists.transform(changes, Change::key)));
+    ListMultimap<String, Integer> byFarEnd = ArrayListMultimap.create();
+    for (int i = 0; i < changes.size(); i++) {
+      if (changes.get(i).after() != null && values.get(i) != null) {
+        byFarEnd.put(Keys.link(changes.get(i).key()).getTarget(), i);
+      }
+    }
+    for (String deleted : sides.target().missing(byFarEnd.keySet())) {
+      byFarEnd.get(deleted).forEach(i -> values.set(i, null));
+    }
+    return values;
   }
 
   /**

@@ -387,6 +387,25 @@ class MergeCollectionTest {
     }
   }
 
+  @Test
+  void changeToACollectedLinkConflictsWithTheDeletionOfItsFarEnd() {
+    play(
+        merges -> {
+          Site site = merges.site();
+          merges.draw("main", "root>gauge", "dam>gauge");
+          site.branch("main").fork("wet");
+          site.age();
+          assertThat(site.graph("main").entities()).doesNotContainKey("dam");
+          merges.draw("wet", "root>dam");
+          site.branch("wet").write(tx -> tx.link("dam", "to", "gauge", "k", Map.of("share", 2)));
+          merges.cut("main", "root", "gauge");
+          site.branch("main").write(tx -> tx.delete("gauge"));
+
+          assertThat(merges.mergeAnyWay("wet", "main").getConflictsList())
+              .anyMatch(each -> each.getKind().equals("link") && each.getId().equals("dam"));
+        });
+  }
+
   private static void play(Consumer<Merges> script) {
     Seeds.run(
         6,
