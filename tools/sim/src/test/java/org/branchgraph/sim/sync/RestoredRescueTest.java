@@ -13,6 +13,7 @@ import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fork holds commits that its source lost, and one cluster is restored before it is merged. */
 class RestoredRescueTest {
@@ -132,6 +133,28 @@ class RestoredRescueTest {
             sync(pair.source, third, "main", false);
           }
           assertNotMergedAway(third, relayed ? "origin/origin/main" : "origin/main");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a restored branch sends its fork points without a plan")
+  void forkPointThatBothHistoriesHadIsNotLostAfterARestore() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          pair.sync(0, "main");
+          pair.source.populate("main", "shared", 1);
+          pair.source.branch("main").fork("wet");
+          loseACommitThatAForkRescues(pair);
+          sync(pair.source, pair.target, "main", true);
+          Site heir = pair.source.restoredAs("heir");
+          sync(heir, pair.target, "*", false);
+          pair.target.branch("origin/wet").fork("study");
+
+          new Merges(pair.target).merge("origin/main", "study");
+
+          assertThat(pair.target.graph("study")).isEqualTo(heir.graph("main"));
         });
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogMachine;
@@ -15,10 +16,12 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sync or merge builds on nothing that the partner may have lost in a revival. */
 class RevivedPartnerTest {
@@ -231,6 +234,49 @@ class RevivedPartnerTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("a merge from before the revival passes for one that brought the lost records")
+  void recordsThatAForkLacksAreNotItsDeletionsThoughItHadMergedALaterSync() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          mirrorOnAShardOfItsOwn(pair);
+          pair.source.populate("main", "dam", 1);
+          loseAtPartner(
+              pair,
+              false,
+              () -> {
+                pair.sync(0, "main");
+                forkMirror(pair);
+                pair.source.populate("main", "weir", 1);
+                pair.sync(0, "main");
+                mergeMirrorInto(pair, "last");
+              });
+          sync(pair.target, pair.source, "lab", "last");
+
+          ErrorCode refusal =
+              ClientError.codeOf(
+                  () -> History.send(pair.source, History.request("lab/last", "main")));
+
+          assertThat(pair.source.graph("main").entities()).containsKey("dam0");
+          assertThat(refusal).isIn(null, ErrorCode.EXPIRED);
+        });
+  }
+
+  /** Only that shard is to lose anything. */
+  private static void mirrorOnAShardOfItsOwn(Pair pair) {
+    pair.source.populate("main", "r", 3);
+    pair.sync(0, "main");
+    int mirror = pair.target.branch("origin/main").id();
+    for (long edge : List.of(Keys.firstPosition(mirror), Keys.firstPosition(mirror + 1))) {
+      if (pair.target.cluster.shardAt(edge).getFrom() != edge) {
+        pair.target.cluster.splitAt(edge);
+        pair.target.cluster.awaitHealthy();
+      }
+    }
+  }
+
   private static void forkMirror(Pair pair) {
     pair.target.branch("origin/main").fork("last");
   }
@@ -246,16 +292,7 @@ class RevivedPartnerTest {
 
   /** Only the study `late` has the lost sync, whose entity the source has since deleted. */
   private static void loseASyncThatOneStudyMerged(Pair pair, Runnable whileDamaged) {
-    pair.source.populate("main", "r", 3);
-    pair.sync(0, "main");
-    // Only the mirror's shard is to lose anything.
-    int mirror = pair.target.branch("origin/main").id();
-    for (long edge : List.of(Keys.firstPosition(mirror), Keys.firstPosition(mirror + 1))) {
-      if (pair.target.cluster.shardAt(edge).getFrom() != edge) {
-        pair.target.cluster.splitAt(edge);
-        pair.target.cluster.awaitHealthy();
-      }
-    }
+    mirrorOnAShardOfItsOwn(pair);
     List.of("early", "late").forEach(pair.target.branch("origin/main")::fork);
     pair.source.populate("main", "weir", 1);
     pair.sync(0, "main");
