@@ -55,3 +55,13 @@ between the clocks. `History.checkAgainstTheClock` takes that difference to be a
 
 `TransportTest.framesOfAnySizeArriveInOrderAndAreAnswered` once waited in vain, at a load of over 100 on 32 cores, and passed 60 times of 60 at a load of 50. A receiver that is held up for 3.5 s in the middle of its large frame
 loses its connection, as it [is meant to](sockets-on-lanes.md). That is the likely cause, but the failed run did not record its losses.
+
+## The round trip, after the fixes for lost and damaged snapshots
+
+| Commit | Seeds of `RoundTripTest` | Result |
+| --- | --- | --- |
+| d9defdaa | 600 from 5100000 | None failed |
+| The last of those fixes, a246e724 before a rebase | 800 from 5200000; time ran out before 1,000 | 5200500 failed |
+
+In seed 5200500 a study's merge home has a `type` conflict on an entity in the restored cluster, where the original has one on a prop of that entity. Both report a conflict there.
+It was not traced, nor run on an earlier commit. It looks like the old remains of [a restored chain](bug-restored-merges-differ.md).
