@@ -32,16 +32,17 @@ public final class Layers {
 
   private static final int DRAWS_PER_WINDOW = 4;
 
-  record Room(Shard shard, int fromId, int toId, int branches) {
+  record Room(Shard shard, int fromId, int toId, int branches, long spent) {
     static Room of(CatalogView view, Shard shard) {
       int fromId = Keys.layerAt(shard.getFrom() - 1) + 1;
       int toId = Keys.layerAt(shard.getTo());
       int branches = view.countBranches(fromId, toId);
-      return new Room(shard, Math.max(fromId, shard.getIdsFrom()), toId, branches);
+      int firstId = Math.max(fromId, shard.getIdsFrom());
+      return new Room(shard, firstId, toId, branches, SpentIds.crowding(view, firstId, toId));
     }
 
     boolean fits(int more) {
-      return !shard.getClosed() && toId - fromId > SPARSENESS * ((long) branches + more);
+      return !shard.getClosed() && toId - fromId - spent > SPARSENESS * ((long) branches + more);
     }
   }
 
@@ -90,7 +91,10 @@ public final class Layers {
     for (int draws = 1; ; draws++) {
       int id = room.fromId() + random.nextInt((int) Math.min(window, width));
       // Only the id that is taken is guarded.
-      if (update.unguarded().branch(id) == null && ids.add(id) && update.branch(id) == null) {
+      if (update.unguarded().branch(id) == null
+          && !SpentIds.include(update.unguarded(), id)
+          && ids.add(id)
+          && update.branch(id) == null) {
         return id;
       }
       window = draws % DRAWS_PER_WINDOW == 0 ? Math.min(2 * window, width) : window;
@@ -100,18 +104,20 @@ public final class Layers {
   /** Keeps new branches off these ids, whose rows are being removed. */
   public static void passOver(Catalog.Update update, List<Integer> freed) {
     Map<Integer, Shard> moved = new TreeMap<>();
+    List<Integer> aboveMarks = new ArrayList<>();
     for (int id : freed) {
       Shard shard = update.shardAt(Keys.firstPosition(id));
       Room room = Room.of(update.unguarded(), shard);
-      // An id far above the window was drawn when any would do, and is left to chance as then.
+      // An id far above the window was drawn when any would do, and is not worth all below it.
       boolean near = id - room.fromId() < SPARSENESS * ((long) FIRST_WINDOW + room.branches());
-      if (shard.getIdsFrom() != 0
-          && near
-          && id >= moved.getOrDefault(shard.getId(), shard).getIdsFrom()) {
+      if (shard.getIdsFrom() == 0 || !near) {
+        aboveMarks.add(id);
+      } else if (id >= moved.getOrDefault(shard.getId(), shard).getIdsFrom()) {
         moved.put(shard.getId(), shard.toBuilder().setIdsFrom(id + 1).build());
       }
     }
     moved.forEach((id, shard) -> update.put(Table.SHARDS, id.toString(), shard));
+    SpentIds.add(update, aboveMarks);
   }
 
   private static List<Room> emptiestOfSome(CatalogView view, RandomGenerator random, int count) {
