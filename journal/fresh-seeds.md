@@ -65,3 +65,18 @@ loses its connection, as it [is meant to](sockets-on-lanes.md). That is the like
 
 In seed 5200500 a study's merge home has a `type` conflict on an entity in the restored cluster, where the original has one on a prop of that entity. Both report a conflict there.
 It was not traced, nor run on an earlier commit. It looks like the old remains of [a restored chain](bug-restored-merges-differ.md).
+
+## After the fixes for false conflicts over garbage
+
+The build had `Studies` and the new rule in `Bygones`. It lacked the later changes for [a busy prop](bug-large-merge-holds-its-target.md) and [a collected link](bug-collected-link-hides-conflict.md), which have met only the usual seeds.
+
+| Test | Seeds | Failed |
+| --- | --- | --- |
+| `ReusedIdsModelTest` | 500 from 5200000 | 0 |
+| `MergeTwinsTest.variedWithAPartner` | 500 from 5210000 | 0 |
+| `MergeTwinsTest.variedOnOneCluster` | 500 from 5220000 | 5220240 |
+| `RoundTripTest` | 300 from 5230000 | 0 |
+| `MergeTwinsTest.withAPartner` | 500 from 5240000 | 5240253, 5240373 |
+
+Each of the three differs from its twin in a list of conflicts. All three fail too with the two changes taken out. None was traced, and none has a marked test.
+In 5220240 a prop of a reused id has the base `(bases differ)`, where the twin has a value. In 5240253 there is a `deleted or collected` conflict more, after several restores.
