@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Iterables;
 import java.util.Optional;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
@@ -30,6 +31,9 @@ public final class MergeApi {
   private static final int WAITING_MAX = 64;
   private static final long POLL_MILLIS = 25;
   private static final long REPORT_MILLIS = 1000;
+
+  /** Every node holds the row, and thousands of merges may be stopped within its lifetime. */
+  private static final int CONFLICTS_RECORDED_MAX = 100;
 
   private final Gateway gateway;
 
@@ -93,7 +97,7 @@ public final class MergeApi {
     forgetPastLackOfRoom(request.getRequestId(), target, deadline);
     CatalogView catalog = gateway.catalog().view();
     Job job = Driver.jobOn(catalog, target.getId());
-    boolean begun = job != null && job.getRequestId() == request.getRequestId();
+    boolean begun = jobOf(catalog, request.getRequestId()).isPresent();
     // A held target could not take a small merge either.
     boolean held = job != null && job.getEpoch() != 0;
     boolean ended = Landing.endingOf(catalog, request.getRequestId()) != null;
@@ -179,7 +183,41 @@ public final class MergeApi {
               driver -> start(new LargeMerge(driver, caller, request, from)),
               () -> from.release(0, deadline));
     }
-    return result;
+    return result.filter(
+        each -> !isStopped(request, each) || recordStop(request, target, each, deadline));
+  }
+
+  private static boolean isStopped(MergeRequest request, MergeResult result) {
+    return !request.getDryRun()
+        && request.getPrefer() == MergeRequest.Side.NEITHER
+        && result.getConflictCount() > 0;
+  }
+
+  /**
+   * Keeps another copy of the request, as on a node that is frozen, from merging once the conflicts
+   * are gone. False if such a copy has got further, and so has the say.
+   */
+  private boolean recordStop(
+      MergeRequest request, Branch target, MergeResult result, Deadline deadline) {
+    MergeResult.Builder brief =
+        result.toBuilder()
+            .clearConflicts()
+            .addAllConflicts(Iterables.limit(result.getConflictsList(), CONFLICTS_RECORDED_MAX));
+    Ending ending = Ending.newBuilder().setResult(brief).setAt(gateway.clock().now()).build();
+    long id = request.getRequestId();
+    return gateway
+        .catalog()
+        .update(
+            deadline,
+            update -> {
+              Job job = Driver.jobOn(update, target.getId());
+              boolean first =
+                  Landing.endingOf(update, id) == null && (job == null || job.getRequestId() != id);
+              if (first) {
+                update.put(Landing.ENDINGS, Long.toHexString(id), ending);
+              }
+              return first;
+            });
   }
 
   private static Optional<Job.Builder> newJob(

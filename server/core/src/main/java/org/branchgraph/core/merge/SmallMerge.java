@@ -96,6 +96,9 @@ final class SmallMerge implements Outcome {
             () -> Snapshots.view(gateway.catalog().view(), tx.branch(), Long.MAX_VALUE), 1, this);
     if (merge.isWanted()) {
       source.requireStanding();
+      if (Landing.endingOf(gateway.catalog().view(), request.getRequestId()) != null) {
+        throw Failure.Kind.UNAVAILABLE.because("another node has answered this request; ask again");
+      }
       writes.values().forEach(tx::write);
       result = result.toBuilder().setStamp(tx.commit()).build();
     }
