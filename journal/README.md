@@ -175,6 +175,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [cluster-is-its-own-predecessor](bug-cluster-is-its-own-predecessor.md) | A restore into the cluster that made the backup blocked its syncs and later restores |
 | [code-spelled-with-exponent](bug-code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
 | [cold-nodes-under-overload](bug-cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
+| [collected-link-hides-conflict](bug-collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
 | [comments-parsed-as-table](bug-comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [commit-after-slow-reply](bug-commit-after-slow-reply.md) | A commit after a slow reply was refused, and a late one outlasted its timeout |
 | [compressible-shard-without-room](bug-compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
@@ -182,6 +183,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [copies-without-room](bug-copies-without-room.md) | Copies without room filled the disk, or repeated for ever |
 | [copy-hides-markers-in-its-parent](bug-copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
 | [copy-keeps-old-descent](bug-copy-keeps-old-descent.md) | Copies of a tagged mirror did not learn of its source's restore |
+| [crowd-at-one-entity](bug-crowd-at-one-entity.md) | A crowd of strong transactions at one entity was refused |
 | [ctrl-c-drops-edits](bug-ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](bug-ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [damage-at-opening](bug-damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
@@ -336,7 +338,6 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [refill-beside-set-aside](bug-refill-beside-set-aside.md) | A node over half full cannot refill beside its set-aside data |
 | [refusal-in-place-of-conflict](bug-refusal-in-place-of-conflict.md) | The loser of a race got a final error |
 | [refusals-after-a-kill](bug-refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
-| [refused-merge-lands-later](bug-refused-merge-lands-later.md) | A merge that was refused for a conflict landed later |
 | [removed-link-that-was-not-there](bug-removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [rename-hits-renamed-column](bug-rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
 | [repair-without-room](bug-repair-without-room.md) | A repair on a half-full disk never ended |
@@ -368,6 +369,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [revived-catalog-forgets-a-run](bug-revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
 | [revived-mirror-stays-a-base](bug-revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
 | [revived-only-copy](bug-revived-only-copy.md) | A revived shard passed for one with all its replicas |
+| [rival-histories](bug-rival-histories.md) | A study from the time on a cold copy deleted the newer history's commits |
 | [rival-revivals](bug-rival-revivals.md) | A second revival that missed the first mixes two histories |
 | [river-row-without-its-prop](bug-river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone (partly open) |
 | [river-takes-other-links](bug-river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
@@ -397,6 +399,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [stamp-of-an-earlier-era](bug-stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |
 | [stamps-ahead-of-the-clock](bug-stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
 | [stop-mark-in-emptied-folder](bug-stop-mark-in-emptied-folder.md) | A node that was stopped after its folder was emptied never started on it |
+| [stopped-merge-lands-later](bug-stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [store-made-anew](bug-store-made-anew.md) | A store without `CURRENT` was made anew and purged |
 | [streamed-forks-unreadable](bug-streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
 | [streams-learn-no-nodes](bug-streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |

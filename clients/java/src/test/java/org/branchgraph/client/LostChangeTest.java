@@ -66,6 +66,11 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   void start() throws IOException {
     node = new ScriptedNode(this, new Tickets());
     db = connect(node.address());
+    // Loading the classes and connecting must not count against a test's short timeout.
+    db.call(
+        ChangesGrpc.getBeginChangeMethod(),
+        BeginChangeRequest.getDefaultInstance(),
+        Duration.ofMinutes(1));
   }
 
   private static Database connect(String address) {

@@ -164,7 +164,7 @@ public final class MergeApi {
   /** Empty if the merge is large and has been begun, or if it has to wait for another. */
   private Optional<MergeResult> begin(
       Caller caller, MergeRequest request, Branch source, Branch target, Deadline deadline) {
-    SourcePin from = new SourcePin(gateway, request.getRequestId(), source, target, deadline);
+    SourcePin from = new SourcePin(gateway, source, target, deadline);
     // The caller may have had its answer from another node, and changed the source since.
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");

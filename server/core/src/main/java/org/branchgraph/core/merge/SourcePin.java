@@ -5,7 +5,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -37,7 +36,6 @@ final class SourcePin {
   private static final long PATIENCE = 10 * Stamps.SECOND;
 
   private final Gateway gateway;
-  private final long requestId;
   private final Branch source;
   private final Snapshot snapshot;
   private final int target;
@@ -45,12 +43,10 @@ final class SourcePin {
   private final String opposite;
   private final Set<String> oppositeEndedBefore;
   private boolean pinned;
-  private long beganAt;
 
   /** With every commit acknowledged so far. */
-  SourcePin(Gateway gateway, long requestId, Branch source, Branch target, Deadline deadline) {
+  SourcePin(Gateway gateway, Branch source, Branch target, Deadline deadline) {
     this.gateway = gateway;
-    this.requestId = requestId;
     this.source = source;
     opposite = BasePin.pair(target.getId(), source.getId());
     CatalogView before = gateway.catalog().refresh(deadline);
@@ -117,18 +113,13 @@ final class SourcePin {
 
   /** False if the merge has to wait for another, and then take a new snapshot. */
   boolean pin(Deadline deadline) {
-    if (!revokeEarlierCopies(deadline)) {
-      return false;
-    }
     long stamp = snapshot.getStamp();
-    beganAt = gateway.clock().now();
     Trial trial =
         Trial.newBuilder()
-            .setRequestId(requestId)
             .setSource(source.getId())
             .setTarget(target)
             .setStamp(stamp)
-            .setBeganAt(beganAt)
+            .setBeganAt(gateway.clock().now())
             .setUntil(
                 gateway.clock().now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK)
             .build();
@@ -145,31 +136,9 @@ final class SourcePin {
 
   /** Ends the wait for a merge whose node may have died. */
   private void revokeIfSilent(String other, Trial trial, Deadline deadline) {
-    if (gateway.clock().now() - trial.getBeganAt() >= PATIENCE) {
-      revoke(other, trial, job -> true, deadline);
+    if (gateway.clock().now() - trial.getBeganAt() < PATIENCE) {
+      return;
     }
-  }
-
-  /** One on a frozen node might else land after this one has told the caller that none did. */
-  private boolean revokeEarlierCopies(Deadline deadline) {
-    return gateway
-        .catalog()
-        .view()
-        .rows(TRIALS, BasePin.pair(source.getId(), target))
-        .entrySet()
-        .stream()
-        .filter(row -> row.getValue().getRequestId() == requestId)
-        .allMatch(
-            row ->
-                revoke(
-                    row.getKey(),
-                    row.getValue(),
-                    job -> job.getRequestId() == requestId,
-                    deadline));
-  }
-
-  /** False if the trial has changed, or may have become a job. */
-  private boolean revoke(String other, Trial trial, Predicate<Job> mayBeIts, Deadline deadline) {
     Trial revoked = trial.toBuilder().setRevoked(true).build();
     boolean isRevoked =
         gateway
@@ -177,10 +146,9 @@ final class SourcePin {
             .update(
                 deadline,
                 update -> {
-                  Job job = Driver.jobOn(update, trial.getTarget());
                   boolean silent =
                       trial.equals(update.get(TRIALS, other))
-                          && (job == null || !mayBeIts.test(job));
+                          && Driver.jobOn(update, trial.getTarget()) == null;
                   if (silent) {
                     update.put(TRIALS, other, revoked);
                   }
@@ -189,26 +157,18 @@ final class SourcePin {
     if (isRevoked) {
       settle(gateway, other, revoked, deadline);
     }
-    return isRevoked;
   }
 
-  /** False once the request has come again, or an opposite merge has given up waiting for it. */
+  /** False once a merge in the opposite direction has given up waiting for this one. */
   boolean stands(CatalogView catalog) {
     Trial trial = catalog.get(TRIALS, key);
-    if (source.getMirror()) {
-      // Merges of one mirror share their trial, so only another copy of this request counts.
-      return !pinned
-          || trial == null
-          || trial.getRequestId() != requestId
-          || (trial.getBeganAt() == beganAt && !trial.getRevoked());
-    }
-    return !pinned || (trial != null && !trial.getRevoked());
+    return !pinned || source.getMirror() || (trial != null && !trial.getRevoked());
   }
 
   /** The node's catalog must have been refreshed since the merge read its {@link Receipts}. */
   void requireStanding() {
     if (!stands(gateway.catalog().view())) {
-      throw UNAVAILABLE.because("another merge of these branches has gone first; try again");
+      throw UNAVAILABLE.because("a merge in the opposite direction has gone first; try again");
     }
   }
 
