@@ -16,3 +16,6 @@ If the silent voter has left the group, or a new replica needs the place, the st
 **Cost.** A replica goes one round trip later, or 5 s later if a voter is down. A replaced node that returns while a former peer is gone leaves a `set-aside-*` folder. The commits are still erased if the rolled-back node answers that it has left the group, since the evidence went with its log.
 
 **Test.** `LastCopyTest.aWitnessThatWasReplacedAfterARollbackHaltsWithItsCommits`, `aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackIsDown` and `aReplacedNodeThatReturnsWhileAPeerRestartsSetsNothingAside`.
+
+**Still open.** `LastCopyTest.aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackHasLeftItsGroups`, which is expected to fail, retires the rolled-back node and leaves it running.
+In 4 of 4 seeds the witness erased the commits and set nothing aside, since `Farewell.hear` takes the answer of a member that is gone for an all-clear. No fix has been tried.

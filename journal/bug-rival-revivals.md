@@ -30,3 +30,7 @@ And a gateway that had meanwhile heard the first history's leader kept its highe
 While both histories of a shard have a leader and neither is confirmed, both can take commits, and the loser's are set aside. `revive` knows only the listed members of a shard that is unconfirmed.
 
 **Test.** `RevivalOfShardsTest.aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside` and `MissedByRevivalTest`. `aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder` shows that revivals in a row are no rivals.
+
+**Still open.** Two histories of an unconfirmed shard both take commits. `MissedByRevivalTest.commitsAfterASecondRevivalAreKeptWhicheverHistoryOfTheShardTookThem`, which is expected to fail, keeps both leaders from the catalog and gives each a gateway.
+Both acknowledged a commit in 4 of 4 seeds, and the old members' was then gone. No fix has been tried. A leader could wait for its confirmation, but it would first have to know of the revival.
+The order of revivals also made [a pruned tag or branch come back](bug-revival-brings-back-pruned.md) in one more case.

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.client.ClientError;
@@ -29,6 +31,12 @@ final class Checks {
   static void create(SimBranch branch, String prefix, int count) {
     branch.write(
         tx -> IntStream.range(0, count).forEach(i -> tx.create(prefix + i, "T", Map.of())));
+  }
+
+  static void move(SimCluster cluster, int shard, String from, String to) {
+    MoveRequest move = MoveRequest.newBuilder().setShard(shard).setFrom(from).setTo(to).build();
+    cluster.client(cluster.node(0)).call(ClusterGrpc.getMoveReplicaMethod(), move);
+    cluster.world().sleep(10_000);
   }
 
   static int entities(SimBranch branch) {

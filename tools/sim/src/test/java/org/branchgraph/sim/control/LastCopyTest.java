@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.control.Checks.awaitSettled;
 import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
+import static org.branchgraph.sim.control.Checks.move;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.cluster.Roster;
@@ -25,8 +25,10 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No repair erases or overlooks a copy that its shard still needs. */
 class LastCopyTest {
@@ -103,12 +105,6 @@ class LastCopyTest {
         });
   }
 
-  private static void move(SimCluster cluster, int shard, String from, String to) {
-    MoveRequest move = MoveRequest.newBuilder().setShard(shard).setFrom(from).setTo(to).build();
-    cluster.client(cluster.node(0)).call(ClusterGrpc.getMoveReplicaMethod(), move);
-    cluster.world().sleep(10_000);
-  }
-
   @Test
   void aMachineThatIsRolledBackWholeWaitsForAWitnessThatIsSlowToStart() {
     Seeds.run(
@@ -160,6 +156,33 @@ class LastCopyTest {
           assertThat(cluster.node(1).host().setAside().keptStores())
               .anyMatch(kept -> recordsIn(kept) > ENTITIES);
         });
+  }
+
+  @Test
+  @ExpectedToFail("a voter that has left answers as one that has forgotten nothing")
+  void aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackHasLeftItsGroups() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = replaceAWitness(world, LastCopyTest::vacateTheFirstNode);
+          world.sleep(120_000);
+
+          Host witness = cluster.node(1).host();
+          List<Store> stores = new ArrayList<>(witness.setAside().keptStores());
+          stores.add(witness.store());
+          assertThat(stores).anyMatch(store -> recordsIn(store) > ENTITIES);
+        });
+  }
+
+  private static void vacateTheFirstNode(SimCluster cluster) {
+    assertThat(recordsIn(cluster.node(1).host().store())).isGreaterThan(ENTITIES);
+    SimNode heir = cluster.addNode();
+    cluster.isolate(List.of(cluster.node(1)));
+    cluster.world().await("the heir", 120_000, heir::isReady);
+    cluster.retire(cluster.node(0));
+    cluster.world().sleep(60_000);
+    assertThat(cluster.status().getShardsList())
+        .noneMatch(shard -> shard.getReplicasList().contains("n0"));
   }
 
   @Test
