@@ -204,6 +204,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [empty-list-of-writers-lifts-protection](bug-empty-list-of-writers-lifts-protection.md) | `branch protect --writers ,` lifted the protection |
 | [encoding-garbles-utf8](bug-encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](bug-end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
+| [erased-branchs-id-drawn-again](bug-erased-branchs-id-drawn-again.md) | Backups and partners took a new branch for an erased one with its id |
 | [export-after-revival-repeats-parent](bug-export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
 | [export-ends-a-backups-pins](bug-export-ends-a-backups-pins.md) | An export that ended during a backup released the backup's snapshots |
 | [export-since-of-mirrors](bug-export-since-of-mirrors.md) | `sync --export --since` of mirrors wrote a set that could never be applied |
@@ -364,7 +365,9 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [reused-commit-id](bug-reused-commit-id.md) | Two commits with one id were taken for one, or both acknowledged |
 | [reused-id-blocks-merges](bug-reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](bug-reused-ids-in-merges.md) | An id that was used again after collection confused merges |
+| [revival-brings-back-pruned](bug-revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |
 | [revive-orphans-a-child](bug-revive-orphans-a-child.md) | After `revive`, the child of a split that the catalog missed cannot be reached |
+| [revive-refuses-a-dropped-childs-parent](bug-revive-refuses-a-dropped-childs-parent.md) | `revive` refuses a shard whose child came and went unknown to the catalog |
 | [revive-reports-its-plan](bug-revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
 | [revived-catalog-forgets-a-run](bug-revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
 | [revived-mirror-stays-a-base](bug-revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
@@ -390,6 +393,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [skipped-split](bug-skipped-split.md) | A parent's snapshot erased the second copy of its child |
 | [slow-line-taken-for-lost-node](bug-slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
 | [sparse-json-field-in-another-case](bug-sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
+| [split-at-an-unlisted-child](bug-split-at-an-unlisted-child.md) | After `revive`, a split at the start of an unlisted child makes a shard without data |
 | [split-just-before-a-cut](bug-split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
 | [split-missed-by-revival](bug-split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
 | [staged-commit-in-part](bug-staged-commit-in-part.md) | A large delete or sweep was applied in part |
