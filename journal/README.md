@@ -359,6 +359,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [restored-forks-of-mirrors](bug-restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
 | [restored-merge-trusts-lost-remains](bug-restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](bug-restored-merges-differ.md) | Two kinds of merge differ after a restore |
+| [restored-partner-doubts-a-deletion](bug-restored-partner-doubts-a-deletion.md) | A restored partner doubts a deletion that passes through a study (open) |
 | [resumed-shard-goes-unheard](bug-resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |
 | [returned-disk](bug-returned-disk.md) | A disk that came back was erased |
 | [retyped-entity-loses-its-remains](bug-retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |

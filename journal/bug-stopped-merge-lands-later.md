@@ -14,6 +14,6 @@ If another copy has become a job meanwhile, that one answers.
 **Left.** A small merge looks in the catalog as of its last refresh. To get past that, a copy must read a conflict-free target and commit while the other reads a conflict, within its 5 s of patience.
 
 **Tried and undone.** 81e3846c had each copy revoke the trial rows of earlier ones, which stores no verdict. A model that tested it showed that the merge still landed if its source was a mirror,
-since merges of one mirror share their trial.
+since merges of one mirror share their trial, or if the first copy had no trial yet. It also let a waiting request remove the pin of a running merge.
 
 **Test.** `MergeVerdictTest.lateCopyOfARequest…`, and `TrueReportsTest.aMergeThatWasRefusedForAConflictDoesNotLandWhenItsFirstNodeWakes`.

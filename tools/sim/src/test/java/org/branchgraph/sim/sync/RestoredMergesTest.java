@@ -47,6 +47,50 @@ class RestoredMergesTest {
   }
 
   @Test
+  void deletionPassesThroughAStudyThatNeverHadTheEntity() {
+    play(1, home -> assertDeletionPasses(home, false));
+  }
+
+  @Test
+  @ExpectedToFail("a restored mirror is pruned like any branch, so an absence there proves nothing")
+  void soItDoesOnceBothClustersAreRestored() {
+    play(1, home -> assertDeletionPasses(home, true));
+  }
+
+  private static void assertDeletionPasses(History first, boolean restoresLab) {
+    History lab = first.another("lab");
+    first.fork("main", "wet");
+    first.set("main", "r0", 7);
+    first.sync("main", lab, "basin");
+    lab.fork("basin/main", "early");
+    lab.fork("basin/main", "late");
+    first.merge("main", "wet");
+    first
+        .site
+        .branch("wet")
+        .write(
+            tx -> {
+              tx.create("dam", "Dam", Map.of());
+              tx.link("root", "contains", "dam");
+            });
+    first.backUp();
+    History home = first.restored("home2");
+    History.send(home.site, History.request("wet", "main"));
+    home.sync("main", lab, "basin");
+    History.send(lab.site, History.request("basin/main", "early"));
+    home.site.remove("wet", "dam");
+    home.sync("wet", lab, "basin");
+    if (restoresLab) {
+      lab.backUp();
+      lab = lab.restored("heir");
+    }
+    home.sync("wet", lab, "basin");
+    History.send(lab.site, History.request("basin/wet", "late"));
+
+    assertThat(conflicts(lab, "late", "early")).isEmpty();
+  }
+
+  @Test
   void ownSnapshotThatAMirrorsSourceMergedStaysABase() {
     play(
         2,
