@@ -425,4 +425,14 @@ after the old one has been removed as the refusal advises.
 
 ## Copying a running node's log
 
-`SnapshotTest.aHalfLoadedSnapshotIsFinishedAtRestart` failed once because the node renewed its seal, under another name, while `TestNode.backUp` copied the folder. That helper now lists the files again. No assertion has changed. No second reader has checked this.
+`SnapshotTest.aHalfLoadedSnapshotIsFinishedAtRestart` failed once because the node renewed its seal, under another name, while `TestNode.backUp` copied the folder. That helper now lists the files again. No assertion has changed. A second model read it, and found the tests as strict as before.
+
+## Release 0.3.2
+
+| Test | Change | Second reader |
+| --- | --- | --- |
+| `StagedRoomTest` | It never made a stage, so no fix could pass it. It now merges in small pieces. | At least as strict |
+| `RestoredMergesTest.idThatBothUsedAgain…` | It demands no conflict, where it demanded the same ones before and after pruning. | Stricter |
+| `LastCopyTest.replaceAWitness` | Only its signature changed. | As strict |
+| `LostStampTest`, `RestoredRescueTest`, `RevivedPartnerTest` | More cases, and parts of the set-up moved. | None yet |
+| `LostChangeTest` | It connects before a test's timeout of 3 s runs. On a crowded machine, loading the classes had once used that up. | None yet |
