@@ -19,7 +19,10 @@ Failing both, the restored home refuses the merge.
 So a third cluster that gets the rescue and `main` from two partners' tokens learns of the loss only once the rescue's sender has, and has sent it a run of that `main`.
 A backup of 0.3.1 has its cluster's own ranges, which are used, but nothing of what it had heard.
 
-**A refusal that this fix brought, still open.** A model that tested it found that a restored branch sends its fork points without a plan. A partner that knows of a loss around such a stamp takes it for lost, where 0.3.1 merged.
-No fix was tried, for lack of time. The restore could keep the backup's plan for each stamp, as it does for mirrors. `forkPointThatBothHistoriesHadIsNotLostAfterARestore` is marked as expected to fail.
+**A refusal that this fix brought.** A model that tested it found that a restored branch sends its fork points without a plan. A partner that knows of a loss around such a stamp took it for lost, where 0.3.1 merged.
+All that a restore gave a branch is of one history, and its descent says where that ends. Such a stamp now counts as lost only if a lost range has that end too (`LostCopies`).
+Sending the backup's own plans was rejected by reading: the restored cluster has no record of them, and would disown the partner's copies.
+
+**Still open.** A parent that was not in the backup by name ends at the fork point, which shows nothing. `norIsItIfOnlyTheForkWasBackedUp` is marked as expected to fail.
 
 **Tests.** `RestoredRescueTest`.

@@ -10,6 +10,9 @@
 
 **Cost.** Such a study cannot be merged, not even from its fork point. Nobody knows the stamp of the cold copy, and an earlier base could put back what was deleted since.
 
+**A refusal that this fix brought.** A model that tested it found the rescue after a second revival refused. The first revival's range has the cluster's own plans in it, since the catalog survives, and came back in the study's runs.
+A cluster now passes over the ranges of its own revivals (`earlierRevivalDoesNotMakeARivalOfARescue`).
+
 **Still open.** If the newer folders had made no plan since the copy, their record is that of an ordinary rescue. A fix could compare the own snapshot with the lost copy, and refuse if it has a version that the copy never had.
 That was not tried, for lack of time. It must tell such a version from one whose tombstone the copy has pruned.
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.branchgraph.api.Descent;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Losses;
 import org.branchgraph.api.Snapshot;
@@ -113,8 +114,28 @@ public final class LostCopies {
     }
     if (range.isEmpty() && sent.plannedAt() != 0) {
       range = sent.rangeIn(told.getPlansMap());
+    } else if (sent.plannedAt() == 0 && !mayBeLostWithItsBackup(descents, branch, stamp, told)) {
+      return null;
     }
     boolean inherited = Predecessors.of(catalog).contains(name.getCluster());
     return range.<Object>map(from -> inherited ? source : from).orElse(null);
+  }
+
+  /**
+   * A restored branch sends what it was given without a plan. All of that is of one history, so it
+   * is not lost if the backup went on past the loss.
+   */
+  private static boolean mayBeLostWithItsBackup(
+      Descents descents, Branch copy, long stamp, Losses told) {
+    return descents.of(copy).getOwnList().stream()
+        .map(Descent.Segment::getAfter)
+        .filter(restoredAt -> stamp <= restoredAt)
+        .findFirst()
+        .map(restoredAt -> new SentStamp(stamp, restoredAt))
+        .map(
+            sent ->
+                sent.rangeIn(told.getStampsMap()).isPresent()
+                    || sent.wasPlannedIn(told.getPlansMap()))
+        .orElse(true);
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.View;
 
@@ -46,12 +47,18 @@ public final class RivalHistories {
                         .entrySet()
                         .stream())
             .filter(range -> range.getKey() < base.getStamp())
+            .filter(range -> descents.localId(base) == 0 || !isOfOwnRevival(range))
             .filter(
                 range -> Math.min(first, second) <= range.getValue() && range.getValue() < later)
             .anyMatch(
                 range ->
                     ownPlans(base, later).stream()
                         .anyMatch(plan -> range.getKey() < plan && plan <= range.getValue()));
+  }
+
+  /** The catalog keeps its plans in a revival, so there they show no rival. */
+  private boolean isOfOwnRevival(Map.Entry<Long, Long> range) {
+    return range.getValue() <= LostCommits.ranges(catalog).getOrDefault(range.getKey(), 0L);
   }
 
   /** The last that the side has of the base's cluster; if that is this one, of what it has lost. */

@@ -57,12 +57,7 @@ class RestoredRescueTest {
         pair -> {
           loseACommitThatAForkRescues(pair);
           sync(pair.source, pair.target, "main", true);
-          List<ByteString> chunks = new ArrayList<>();
-          Pump.Backup backup =
-              new Pump(pair.target.client.remote(), pair.target.workers)
-                  .backup(List.of("*", "origin/*"), 0, m -> {}, (w, c) -> chunks.add(c.bytes()));
-          Site heir = new Site(pair.world, SimSpec.of(1).named("heir"));
-          heir.restore(chunks, List.of(backup.manifest()));
+          Site heir = restored(pair.target, "*", "origin/*");
 
           assertNotMergedAway(heir, "origin/main");
         });
@@ -137,8 +132,43 @@ class RestoredRescueTest {
   }
 
   @Test
-  @ExpectedToFail("a restored branch sends its fork points without a plan")
   void forkPointThatBothHistoriesHadIsNotLostAfterARestore() {
+    mergeFromASharedForkPoint("*");
+  }
+
+  @Test
+  @ExpectedToFail("a parent that was restored only up to a fork point shows no later stamp")
+  void norIsItIfOnlyTheForkWasBackedUp() {
+    mergeFromASharedForkPoint("wet");
+  }
+
+  @Test
+  void forkPointThatOnlyTheLostHistoryHadStaysLostAfterARestore() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.populate("main", "lost", 1);
+          home.branch("main").fork("wet");
+          pair.sync(0, "main");
+          Site heir = home.restoredAs("heir");
+          putBack.run();
+          home.populate("main", "new", 1);
+          sync(home, pair.target, "main", true);
+          sync(heir, pair.target, "wet", false);
+          pair.target.branch("origin/wet").fork("rescue");
+
+          var refusal =
+              catchThrowable(() -> new Merges(pair.target).merge("origin/main", "rescue"));
+
+          assertThat(pair.target.graph("rescue").entities()).containsKey("lost0");
+          assertThat(refusal).isNotNull();
+        });
+  }
+
+  private static void mergeFromASharedForkPoint(String backedUp) {
     Pair.play(
         1,
         SimSpec.of(1),
@@ -148,14 +178,24 @@ class RestoredRescueTest {
           pair.source.branch("main").fork("wet");
           loseACommitThatAForkRescues(pair);
           sync(pair.source, pair.target, "main", true);
-          Site heir = pair.source.restoredAs("heir");
-          sync(heir, pair.target, "*", false);
+          Site heir = restored(pair.source, backedUp);
+          sync(heir, pair.target, backedUp, false);
           pair.target.branch("origin/wet").fork("study");
 
           new Merges(pair.target).merge("origin/main", "study");
 
-          assertThat(pair.target.graph("study")).isEqualTo(heir.graph("main"));
+          assertThat(pair.target.graph("study")).isEqualTo(pair.source.graph("main"));
         });
+  }
+
+  private static Site restored(Site site, String... branches) {
+    List<ByteString> chunks = new ArrayList<>();
+    Pump.Backup backup =
+        new Pump(site.client.remote(), site.workers)
+            .backup(List.of(branches), 0, m -> {}, (w, c) -> chunks.add(c.bytes()));
+    Site heir = new Site(site.world, SimSpec.of(1).named("heir"));
+    heir.restore(chunks, List.of(backup.manifest()));
+    return heir;
   }
 
   private static void assertNotMergedAway(Site site, String mirror) {

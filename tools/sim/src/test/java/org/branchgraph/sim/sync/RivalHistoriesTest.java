@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -38,6 +39,44 @@ class RivalHistoriesTest {
     mergeAfterTheReturn(RivalHistoriesTest::keepFolders);
   }
 
+  @Test
+  void earlierRevivalDoesNotMakeARivalOfARescue() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Runnable revive = TwoHistoriesTest.commitThatARevivalLoses(pair);
+          pair.sync(0, "main");
+          revive.run();
+          SimNode survivor = home.cluster.nodes().stream().filter(SimNode::isUp).findAny().get();
+          survivor.crash();
+          Runnable putBack = survivor.host().backUp();
+          survivor.start();
+          pair.world.sleep(15_000);
+          home.populate("main", "lost", 1);
+          new Pump(home.client.remote(), home.workers, true)
+              .sync(pair.target.client.remote(), "", List.of("main"), 0, moved -> {});
+          survivor.crash();
+          putBack.run();
+          home.cluster.replication().forgetHistory();
+          survivor.start();
+          pair.world.sleep(15_000);
+          pair.target.branch("origin/main").fork("study");
+          sendStudy(pair.target, home);
+
+          new Merges(home).merge("origin/study", "main");
+
+          assertThat(home.graph("main").entities()).containsKey("lost0");
+        });
+  }
+
+  private static void sendStudy(Site lab, Site home) {
+    new Pump(lab.client.remote(), lab.workers)
+        .sync(home.client.remote(), "", List.of("study"), 0, moved -> {});
+  }
+
   private static Supplier<Site> keepFolders(Site home) {
     Runnable putBack = TwoHistoriesTest.coldCopy(home);
     return () -> {
@@ -60,8 +99,7 @@ class RivalHistoriesTest {
           pair.target.branch("origin/main").fork("study");
           pair.target.populate("study", "own", 1);
           Site home = kept.get();
-          new Pump(pair.target.client.remote(), pair.target.workers)
-              .sync(home.client.remote(), "", List.of("study"), 0, moved -> {});
+          sendStudy(pair.target, home);
 
           var refusal = catchThrowable(() -> new Merges(home).merge("origin/study", "main"));
 
