@@ -17,7 +17,9 @@ Two merges would break that rule, and are refused. One takes such a side into a 
 
 **Cost.** Those refusals, also where the survivor had all records but could not show that. Merging the new mirror into the fork lifts them. A snapshot that an earlier release has already sent on has no mark there.
 
-**Still open.** A model that tested this fix found a fork that had merged a later sync before the revival. That merge brought only the changes between the two, yet the fork passes for mended, and its merge at home deletes what the revival took.
-No fix was tried, for lack of time. A side could count as mended only by a snapshot that is not damaged itself, and be refused otherwise. `…ThoughItHadMergedALaterSync` is marked as expected to fail.
+**A gap in that fix.** A model that tested this fix found a fork that had merged a later sync before the revival. That merge brought only the changes between the two, yet the fork passed for mended, and its merge at home deleted what the revival took.
+Asking whether the merged snapshot is damaged does not help at home, where it is whole. So the mark now has the damaged copy's last stamp, and only a snapshot past that mends a side.
+A side in between has no right base but its fork point. Its merges are refused unless the other side lacks the same records or holds an older snapshot as the source, and `--from-fork-point` mends it.
+The cost: a study that merged the same stamp as the damaged mirror's last no longer mends a fork, and that merge is refused too.
 
-**Tests.** In `RevivedPartnerTest`: `snapshotThatMayHaveLostRecordsIsNoBase…` (after a restore, where a fork of it was sent, and at home), `restoredCopyThatMayHaveLostRecordsIsNotBuiltOn`, `recordsThatAForkLacksAreNotItsDeletions` and `forkThatLacksRecordsIsMergedIntoAnOlderStudyOnlyOnceItHasThem`.
+**Tests.** In `RevivedPartnerTest`: `snapshotThatMayHaveLostRecordsIsNoBase…` (after a restore, where a fork of it was sent, and at home), `restoredCopyThatMayHaveLostRecordsIsNotBuiltOn`, `recordsThatAForkLacksAreNotItsDeletions…`, `forkThatHadMergedALaterSyncGetsItsRecordsFromTheForkPoint` and `forkThatLacksRecordsIsMergedIntoAnOlderStudyOnlyOnceItHasThem`.

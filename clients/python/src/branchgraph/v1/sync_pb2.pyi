@@ -318,7 +318,14 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "bases", "branch", "damaged_stops", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "losses", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "stops", "unrecorded"]
+    __slots__ = ["base", "base_stamp", "bases", "branch", "damaged_until", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "losses", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "stops", "unrecorded"]
+    class DamagedUntilEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class GivenUpEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -358,7 +365,7 @@ class Run(_message.Message):
     BASE_FIELD_NUMBER: _ClassVar[int]
     BASE_STAMP_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
-    DAMAGED_STOPS_FIELD_NUMBER: _ClassVar[int]
+    DAMAGED_UNTIL_FIELD_NUMBER: _ClassVar[int]
     DESCENT_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
@@ -377,7 +384,7 @@ class Run(_message.Message):
     base_stamp: int
     bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
     branch: SourceBranch
-    damaged_stops: _containers.RepeatedScalarFieldContainer[int]
+    damaged_until: _containers.ScalarMap[int, int]
     descent: Descent
     direct: bool
     given_up: _containers.ScalarMap[int, int]
@@ -392,7 +399,7 @@ class Run(_message.Message):
     predecessors: _containers.RepeatedScalarFieldContainer[int]
     stops: _containers.RepeatedScalarFieldContainer[int]
     unrecorded: _containers.ScalarMap[int, int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., unrecorded: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., losses: _Optional[_Iterable[_Union[Losses, _Mapping]]] = ..., damaged_stops: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., unrecorded: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., losses: _Optional[_Iterable[_Union[Losses, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]

@@ -42,8 +42,18 @@ public final class RevivedMirrors {
 
   /** Whether a revival, here or on its way, may have taken records from the copy's snapshot. */
   public static boolean isDamaged(Branch copy, long stamp) {
-    return (copy.getIncomplete() && stamp > copy.getWholeUntil())
-        || (PublishedStamps.find(copy, stamp) instanceof Published sent && sent.getDamaged());
+    return damagedUntil(copy, stamp) != 0;
+  }
+
+  /** The last stamp that was damaged together with this one; 0 if the snapshot is whole. */
+  public static long damagedUntil(Branch copy, long stamp) {
+    long told =
+        PublishedStamps.find(copy, stamp) instanceof Published sent ? sent.getDamagedUntil() : 0;
+    return copy.getIncomplete() && stamp > copy.getWholeUntil()
+        ? copy.getPublishedList().stream()
+            .mapToLong(Published::getStamp)
+            .reduce(Math.max(stamp, told), Math::max)
+        : told;
   }
 
   private long wholeUntil(Branch copy) {

@@ -17,7 +17,8 @@ import org.branchgraph.core.view.View;
 
 /**
  * The sides of a merge that stand on a snapshot from which a revival may have taken records. Such a
- * side lacks them until it merges a later snapshot of that branch, and has not deleted them.
+ * side lacks them until it merges a snapshot of that branch from after the damage, and has not
+ * deleted them.
  */
 final class DamagedSides {
   private final CatalogView catalog;
@@ -47,8 +48,13 @@ final class DamagedSides {
 
   /** Refuses a merge after which the target's stamps would not tell whether it has the records. */
   void requireTraceable(String wayOut) {
-    boolean spreads = ofSource.filter(layer -> reached(held, layer) <= layer.stamp()).isPresent();
-    boolean mends = ofTarget.filter(layer -> reached(offered, layer) == layer.stamp()).isPresent();
+    boolean spreads =
+        ofSource.filter(layer -> !isPast(held, layer) || isPast(offered, layer)).isPresent();
+    boolean mends =
+        ofTarget
+            .filter(layer -> reached(offered, layer) >= layer.stamp())
+            .filter(layer -> !isPastTheDamage(offered, layer) || isPast(held, layer))
+            .isPresent();
     if ((spreads || mends) && !ofSource.map(this::name).equals(ofTarget.map(this::name))) {
       throw EXPIRED.because(
           "the %s stands on a mirror that may have lost records in a revival; sync that mirror again and merge it into the %1$s first%s"
@@ -62,7 +68,17 @@ final class DamagedSides {
         .filter(
             layer -> RevivedMirrors.isDamaged(Snapshots.branch(catalog, layer.id()), layer.stamp()))
         .findFirst()
-        .filter(layer -> reached(holds, layer) <= layer.stamp());
+        .filter(layer -> !isPastTheDamage(holds, layer));
+  }
+
+  private boolean isPast(Map<GlobalBranch, Long> holds, Layer layer) {
+    return reached(holds, layer) > layer.stamp();
+  }
+
+  /** A merge from before the revival brought only what had changed since the layer's stamp. */
+  private boolean isPastTheDamage(Map<GlobalBranch, Long> holds, Layer layer) {
+    return reached(holds, layer)
+        > RevivedMirrors.damagedUntil(Snapshots.branch(catalog, layer.id()), layer.stamp());
   }
 
   private long reached(Map<GlobalBranch, Long> holds, Layer layer) {

@@ -243,7 +243,7 @@ final class Bookings {
           .setStamp(stop)
           .setSettledAt(settledAt)
           .setPlannedAt(run.getPlannedAtOrDefault(stop, 0))
-          .setDamaged(run.getDamagedStopsList().contains(stop));
+          .setDamagedUntil(run.getDamagedUntilOrDefault(stop, 0));
     }
     // A copy may be sent chunks of both formats.
     if (run.hasDescent() && !branch.hasDescent()) {

@@ -22,7 +22,6 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.OldImports;
-import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.compare.Delta;
@@ -123,7 +122,8 @@ record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
 
       if (copy.isHidden() && entry.hasMirrorOf()) {
         // Its own source's next sync goes on from it, unless it may lack records.
-        if (copy.branch().getPublishedList().stream().anyMatch(Published::getDamaged)) {
+        if (copy.branch().getPublishedList().stream()
+            .anyMatch(each -> each.getDamagedUntil() != 0)) {
           update.put(copy.branch().toBuilder().setIncomplete(true).setWholeUntil(copy.last()));
         }
         Copy.Builder mirror = copy.copy().toBuilder().clearPredecessors().clearInheritedUntil();

@@ -105,11 +105,11 @@ final class Runs {
   /** Has the run say of its stops what the copy that they are read from knows. */
   static Run.Builder handOn(Branch copy, Run.Builder run) {
     List<Long> stops = run.getStopsList();
-    return run.clearPlannedAt()
-        .putAllPlannedAt(SentStamp.plansIn(copy, stops))
-        .clearDamagedStops()
-        .addAllDamagedStops(
-            stops.stream().filter(stop -> RevivedMirrors.isDamaged(copy, stop)).toList());
+    run.clearPlannedAt().putAllPlannedAt(SentStamp.plansIn(copy, stops)).clearDamagedUntil();
+    stops.stream()
+        .filter(stop -> RevivedMirrors.isDamaged(copy, stop))
+        .forEach(stop -> run.putDamagedUntil(stop, RevivedMirrors.damagedUntil(copy, stop)));
+    return run;
   }
 
   /** The run with all its chunks yet to come. */

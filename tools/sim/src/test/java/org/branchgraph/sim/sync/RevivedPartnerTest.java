@@ -21,7 +21,6 @@ import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sync or merge builds on nothing that the partner may have lost in a revival. */
 class RevivedPartnerTest {
@@ -234,33 +233,58 @@ class RevivedPartnerTest {
         });
   }
 
-  @Test
-  @ExpectedToFail("a merge from before the revival passes for one that brought the lost records")
-  void recordsThatAForkLacksAreNotItsDeletionsThoughItHadMergedALaterSync() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatAForkLacksAreNotItsDeletionsThoughItHadMergedALaterSync(boolean restored) {
     Pair.play(
         1,
         SPEC,
         pair -> {
-          mirrorOnAShardOfItsOwn(pair);
-          pair.source.populate("main", "dam", 1);
-          loseAtPartner(
-              pair,
-              false,
-              () -> {
-                pair.sync(0, "main");
-                forkMirror(pair);
-                pair.source.populate("main", "weir", 1);
-                pair.sync(0, "main");
-                mergeMirrorInto(pair, "last");
-              });
-          sync(pair.target, pair.source, "lab", "last");
+          Site home = pair.source;
+          loseTheForkPointOfAStudyThatMergedALaterSync(pair);
+          sync(restored ? pair.target.restoredAs("heir") : pair.target, home, "lab", "last");
+          home.branch("lab/last").fork("review");
 
           ErrorCode refusal =
-              ClientError.codeOf(
-                  () -> History.send(pair.source, History.request("lab/last", "main")));
+              ClientError.codeOf(() -> History.send(home, History.request("lab/last", "main")));
 
-          assertThat(pair.source.graph("main").entities()).containsKey("dam0");
-          assertThat(refusal).isIn(null, ErrorCode.EXPIRED);
+          assertThat(home.graph("main").entities()).containsKey("dam0");
+          assertThat(refusal).isEqualTo(ErrorCode.EXPIRED);
+          assertThatThrownBy(() -> History.send(home, History.request("main", "review")))
+              .hasMessageContaining("--from-fork-point");
+        });
+  }
+
+  @Test
+  void forkThatHadMergedALaterSyncGetsItsRecordsFromTheForkPoint() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          loseTheForkPointOfAStudyThatMergedALaterSync(pair);
+          pair.target.populate("last", "gauge", 1);
+          pair.sync(0, "main");
+
+          History.send(pair.target, History.request("origin/main", "last").setFromForkPoint(true));
+          sync(pair.target, pair.source, "lab", "last");
+          History.send(pair.source, History.request("lab/last", "main"));
+
+          assertThat(pair.source.graph("main").entities()).containsKeys("dam0", "weir0", "gauge0");
+        });
+  }
+
+  private static void loseTheForkPointOfAStudyThatMergedALaterSync(Pair pair) {
+    mirrorOnAShardOfItsOwn(pair);
+    pair.source.populate("main", "dam", 1);
+    loseAtPartner(
+        pair,
+        false,
+        () -> {
+          pair.sync(0, "main");
+          forkMirror(pair);
+          pair.source.populate("main", "weir", 1);
+          pair.sync(0, "main");
+          mergeMirrorInto(pair, "last");
         });
   }
 
