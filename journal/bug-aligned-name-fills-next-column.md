@@ -13,3 +13,5 @@
 **Tried, or weighed and dropped.** Requiring every cell under its title would refuse ragged files. Trusting one flush right edge refused `y Oder BB`, so another row has to agree.
 
 **Test.** `MeantColumnsTest.aNameWithASpaceDoesNotFillTheNextAlignedColumn` and `rowsThatOnlyResembleThoseFaultsLoad`.
+
+**Found later** by a model that tested the fix. Single spaces that lined up by chance were refused. Some line must now have padding after the column. Test: `MeantColumnsTest.singleSpacesAlignNothing`.

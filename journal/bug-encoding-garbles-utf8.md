@@ -11,3 +11,5 @@
 **Cost.** JSON in another encoding has to be imported apart from CSV. A CSV file in UTF-8 without the mark still follows the option.
 
 **Test.** `MeantColumnsTest.anEncodingForOneFileLeavesMarkedUtf8AndJsonAlone`.
+
+**Found later** by a model that tested the fix. JSON in Latin-1 beside CSV was refused. It is now read as UTF-8 only if it is valid as such, which costs one more reading. Test: `MeantColumnsTest.jsonThatIsNoUtf8HasTheEncodingOfTheOption`.

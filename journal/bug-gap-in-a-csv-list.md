@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `MeantColumnsTest.aGapInAListOfNumbersIsRefused`.
+
+**Found later** by a model that tested the fix. `1.5;;` still loaded, since splitting drops empty items at the end. It is refused now. Test: `MeantColumnsTest.aGapAtTheEndOfAListIsRefused`.

@@ -11,3 +11,5 @@
 **Cost.** One more look-up for each link of such a table, when it replaces. The link of a reach that a user has deleted now stays.
 
 **Test.** `DoubtfulLinksTest.replacingAllReachesLeavesALinkThatBearsNoReachsId`.
+
+**Found later** by a model that tested the fix. `--replace-all` keeps the link of a reach whose entity was deleted before. This is open: nothing tells that key from a user's, and undoing the fix would remove users' links. `DoubtfulLinksTest.replacingAllReachesRemovesTheLinkOfADeletedOne` is expected to fail.

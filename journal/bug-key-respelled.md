@@ -11,3 +11,5 @@
 **Cost.** For each 1,024 rows with such keys, the links of their sources are read once more.
 
 **Test.** `MeantColumnsTest.aKeyIsSpelledAsOnTheBranch`.
+
+**Found later** by a model that tested the fix. Each chunk of rows reads all links of its sources, so 400,000 links of one source take 94 s to import again, against 12 s in 0.3.1. This is open, and no fix has been tried. `MeantColumnsTest.aHubWithFractionalKeysHasItsLinksReadOnlyAFewTimes` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** Such an outlet needs an option.
 
 **Test.** `DoubtfulLinksTest.aKeyedRowKnowsItsLinkThoughNoRowHasItsTypeAnyMore`.
+
+**Found later** by a model that tested the fix. `--replace` removed a user's link if it was the only one left to the old end. Nothing tells the two apart, so that part is undone: such a link stays with `--replace` or `--add`, and is refused without them. `aKeyedOutletLosesItsLinkThoughNoRowHasItsTypeAnyMore` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `MeantColumnsTest.theUnquotedGapOfRIsNoTypeAndNoEnd`.
+
+**Found later** by a model that tested the fix. The folder `type=NA` was taken for a gap. A folder's cell never is now. Test: `FoldersTest.aFolderHoldsNoGapOfR`.

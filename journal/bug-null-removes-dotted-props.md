@@ -13,3 +13,5 @@
 **Tried, or weighed and dropped.** Keeping `flow.max` where the entity has a `flow` would remove it on the second run.
 
 **Test.** `ParquetTest.aNullIsNoStructure`, `MeantColumnsTest.aNullAmongValuesIsNoObject` and `aNullThatMayBeAValueOrAnObjectIsRefused`.
+
+**Found later** by a model that tested the fix. A Parquet column of the null type no longer removed the props of an object. It now counts as a null of JSON does. Test: `ParquetTest.aColumnOfTheNullTypeMayBeAStructure`.

@@ -13,3 +13,5 @@
 **Tried, or weighed and dropped.** Taking all files with the same columns for one table would refuse `base.csv` beside `fixes.csv`.
 
 **Test.** `FoldersTest`.
+
+**Found later** by a model that tested the fix. `data_2023.csv` and `data_2024.csv` were taken for parts, so a file named between them overrode the later one. Only files found in a folder are parts now, and not by such names. So parts that are named one by one, and DuckDB's `data_0` and `data_1` outside partitions, override each other as in 0.3.1. Tests: `FoldersTest.yearlyFilesOverrideEachOther` and `filesThatAreNamedOneByOneCountInTheirOrder`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `MeantColumnsTest.twoColumnsSwapTheirNames`.
+
+**Found later** by a model that tested the fix. A JSON row that lacked the ignored field lost the renamed one. A name that any row has now means only that field. Test: `MeantColumnsTest.aRenamedFieldStaysInARowThatLacksTheIgnoredOne`.

@@ -13,3 +13,5 @@
 **Tried, or weighed and dropped.** Matching in any case would refuse `ID,Idaho`.
 
 **Test.** `MeantColumnsTest.aSecondHeaderOfTheSameWidthIsRefused`, `aSecondHeaderOfLinksIsRefused` and `rowsThatOnlyResembleThoseFaultsLoad`. `aSecondHeaderThatNamesItsIdsOtherwiseIsRefused` is expected to fail.
+
+**Found later** by a model that tested the fix. `ID,Idaho` under `ID,NAME` was refused. A line that repeats only the title of the ids must now also fill a column that has numbers. Test: `aRowOfTextMayHaveTheTitleOfTheIdsForItsId`. In return, `aSecondHeaderThatSharesOnlyItsIdsWithATableOfTextIsRefused` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** A file in which a name is found in another case is read once more.
 
 **Test.** `MeantColumnsTest.aFieldThatARowLeavesOutIsNotTakenForOneInAnotherCase`.
+
+**Found later** by a model that tested the fix. The rule also hid ends and types, so a row with `To` beside rows with `to` became an outlet. It now holds only for the options that name props. Test: `MeantColumnsTest.aJsonRowMaySpellItsEndAndTypeInAnotherCase`.

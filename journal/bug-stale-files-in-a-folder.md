@@ -13,3 +13,5 @@
 **Tried, or weighed and dropped.** Following the log needs checkpoints and deletion vectors, which would be a new feature.
 
 **Test.** `FoldersTest.anEditorsCopyIsNoPartOfTheData`, `aFileThatAFailedDeltaWriteLeftIsRefused` and `aDeltaTableIsRefusedOnceItHasReplacedAFile`.
+
+**Found later** by a model that tested the fix. One partition's folder was read without the Delta Lake log above it. That log is now checked. Test: `FoldersTest.onePartitionOfADeltaTableIsCheckedAgainstItsLog`.

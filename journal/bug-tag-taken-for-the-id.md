@@ -11,3 +11,5 @@
 **Cost.** Such props change their names, as the changelog says.
 
 **Test.** `MeantColumnsTest.aTagThatEndsInIdIsAPropBesideAColumnOfIds`.
+
+**Found later** by a model that tested the fix. A prop `id` won over Neo4j's `uid:ID` in Parquet, and over `:ID` in JSON. Such titles now come first. Tests: `ParquetTest.neo4jsIdsComeBeforeAPropCalledId` and `MeantColumnsTest.aVendorsIdsComeBeforeAJsonPropCalledId`.

@@ -72,6 +72,10 @@ final class Cells implements AutoCloseable {
           && end(next) < other.starts.get(next);
     }
 
+    boolean isPaddedAfter(int cell) {
+      return isAligned(cell + 1) && starts.get(cell + 1) > end(cell) + (quoted.get(cell) ? 3 : 1);
+    }
+
     boolean isFlushLeft(int cell, Line other, int otherCell) {
       return isAligned(cell) && starts.get(cell).equals(other.starts.get(otherCell));
     }

@@ -52,6 +52,12 @@ final class Column {
   /** Whether words and numbers may well mix in it, as among ids. */
   boolean mixed;
 
+  /** Whether its cell is in the name of a folder. */
+  boolean fromFolder;
+
+  /** Whether it has Parquet's null type, which does not show if it stands for objects. */
+  boolean nullTyped;
+
   // What the header of Neo4j or Neptune says: that a cell has several values, parted by semicolons,
   // that a vertex may have only one, and that the id is a prop too.
   boolean list;

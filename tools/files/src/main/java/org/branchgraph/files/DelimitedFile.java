@@ -142,10 +142,22 @@ final class DelimitedFile implements Table {
     Predicate<String> repeated = title -> isWord(title) && cells.contains(title);
     return !idColumns.isEmpty()
         && idColumns.stream().map(titles::get).allMatch(repeated)
-        && (idColumns.stream().allMatch(i -> cells.get(i).equals(titles.get(i)))
+        && ((idColumns.stream().allMatch(i -> cells.get(i).equals(titles.get(i)))
+                && fillsColumnOfNumbers(cells))
             || titles.stream().filter(repeated).count() > 1)
         && IntStream.range(0, cells.size())
             .noneMatch(i -> Numerals.isNumeric(cells.get(i)) && !Numerals.isNumeric(titles.get(i)));
+  }
+
+  /** In a table of nothing but text, a header looks like the row ID,Idaho. */
+  private boolean fillsColumnOfNumbers(List<String> cells) {
+    return IntStream.range(0, cells.size())
+        .filter(i -> !cells.get(i).isEmpty() && !Numerals.isGap(cells.get(i)))
+        .anyMatch(
+            i ->
+                layout.rows().stream()
+                    .map(Line::cells)
+                    .anyMatch(row -> i < row.size() && Numerals.isNumeric(row.get(i))));
   }
 
   private static boolean isWord(String title) {

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each of a file's columns its roles. */
 final class Header {
+  private enum Format {
+    DELIMITED,
+    PARQUET,
+    JSON
+  }
+
   private final InputFile file;
   private final ImportOptions options;
 
@@ -43,7 +49,7 @@ final class Header {
   private final Predicate<String> isElsewhere;
 
   private Header(
-      List<String> written, InputFile file, boolean delimited, Predicate<String> isElsewhere) {
+      List<String> written, InputFile file, Format format, Predicate<String> isElsewhere) {
     this.file = file;
     this.isElsewhere = isElsewhere;
     this.options = file.options();
@@ -54,15 +60,17 @@ final class Header {
     }
     this.written.forEach(title -> columns.add(Column.parse(title, file.kind())));
     for (String title : file.partition().keySet()) {
-      if (named(title).isEmpty()) {
+      if (named(title, _ -> false).isEmpty()) {
         columns.add(new Column(title, file.kind()));
         columns.getLast().mixed = true;
         constants.add(file.partition().get(title));
       }
     }
     renameAndIgnore();
-    if (hasPlainIds()) {
-      keepWhole(delimited ? Column::mayBeTag : column -> column.title.indexOf(':') > 0);
+    columns.stream().skip(written.size()).forEach(column -> column.fromFolder = true);
+    if (hasPlainIds() && !hasVendorIds(format)) {
+      keepWhole(
+          format == Format.DELIMITED ? Column::mayBeTag : column -> column.title.indexOf(':') > 0);
     }
     this.vendor = has(Role.ID) || has(Role.SOURCE) || has(Role.KEY);
   }
@@ -80,6 +88,7 @@ final class Header {
       find(name).ifPresentOrElse(at -> ignored.add(columns.indexOf(at)), () -> unknown.add(name));
     }
     renamed.forEach(columns::set);
+    unknown.removeIf(isElsewhere);
     all(unknown).forEach(column -> ignored.add(columns.indexOf(column)));
   }
 
@@ -102,24 +111,37 @@ final class Header {
         .isPresent();
   }
 
+  /** Whether a title of ids or ends is a vendor's beyond doubt, and cannot be a tag. */
+  private boolean hasVendorIds(Format format) {
+    return columns.stream()
+        .filter(column -> column.holdsIds() && !ignored.contains(columns.indexOf(column)))
+        .anyMatch(
+            column ->
+                column.title.indexOf(':') <= 0 || (format == Format.PARQUET && !column.mayBeTag()));
+  }
+
   /**
    * Reads a header.
    *
    * @throws BadValue if the columns that the kind of file needs are not there
    */
   static Header parse(List<String> titles, InputFile file) {
-    return new Header(titles, file, true, _ -> false).withRoles();
+    return new Header(titles, file, Format.DELIMITED, _ -> false).withRoles();
   }
 
-  /** The same for a format with types of its own, in which other rows may have other columns. */
-  static Header parseTyped(List<String> titles, InputFile file, Predicate<String> isElsewhere) {
-    return new Header(titles, file, false, isElsewhere).withRoles();
+  static Header parseParquet(List<String> titles, InputFile file) {
+    return new Header(titles, file, Format.PARQUET, _ -> false).withRoles();
+  }
+
+  /** The same for a row of JSON. Other rows may have other columns. */
+  static Header parseJson(List<String> titles, InputFile file, Predicate<String> isElsewhere) {
+    return new Header(titles, file, Format.JSON, isElsewhere).withRoles();
   }
 
   /** The name of a link's end if the titles have only the other end, or else null. */
   static @Nullable String lackingEnd(
       List<String> titles, InputFile file, Predicate<String> isElsewhere) {
-    var header = new Header(titles, file, false, isElsewhere);
+    var header = new Header(titles, file, Format.JSON, isElsewhere);
     if (header.source().isEmpty() == header.target().isEmpty()) {
       return null;
     }
@@ -312,31 +334,37 @@ final class Header {
 
   private Optional<Column> locatePlain(@Nullable String chosen, String... usualNames) {
     return chosen != null
-        ? find(chosen)
-        : Arrays.stream(usualNames).flatMap(name -> named(name).stream()).findFirst();
+        ? find(chosen, _ -> false)
+        : Arrays.stream(usualNames).flatMap(name -> named(name, _ -> false).stream()).findFirst();
   }
 
   private Stream<Column> all(List<String> names) {
     return names.stream().flatMap(name -> find(name).stream());
   }
 
-  /** The column that an option means, by either of its names or by its number. */
+  /** Two props may differ only in case, unlike ids, ends, types and keys. */
   private Optional<Column> find(String name) {
+    return find(name, isElsewhere);
+  }
+
+  /** The column that an option means, by either of its names or by its number. */
+  private Optional<Column> find(String name, Predicate<String> needsExactTitle) {
     int index =
         written.contains(name) ? written.indexOf(name) : numbers(written.size()).indexOf(name);
     Optional<Column> found =
-        named(name).or(() -> index < 0 ? Optional.empty() : Optional.of(columns.get(index)));
+        named(name, needsExactTitle)
+            .or(() -> index < 0 ? Optional.empty() : Optional.of(columns.get(index)));
     found.ifPresent(_ -> file.unseenColumns().remove(name));
     return found;
   }
 
-  private Optional<Column> named(String name) {
+  private Optional<Column> named(String name, Predicate<String> needsExactTitle) {
     return columns.stream()
         .filter(
             at ->
                 name.equalsIgnoreCase(at.title)
                     || (!name.isEmpty() && name.equalsIgnoreCase(at.name)))
-        .filter(at -> name.equals(at.title) || !isElsewhere.test(name))
+        .filter(at -> name.equals(at.title) || !needsExactTitle.test(name))
         .min(
             Comparator.<Column, Boolean>comparing(column -> !name.equals(column.title))
                 .thenComparing(column -> ignored.contains(columns.indexOf(column))));

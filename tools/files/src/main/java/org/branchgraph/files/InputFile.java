@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PushbackReader;
 import java.io.Reader;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
@@ -75,7 +77,7 @@ record InputFile(
     return options.encoding.equals(UTF_8) ? all : withUtf8Apart(all);
   }
 
-  /** The option is not meant for a file with UTF-8's mark, nor for JSON beside a table of text. */
+  /** The option is not meant for a file with UTF-8's mark, nor for JSON in UTF-8 beside a table. */
   private static List<InputFile> withUtf8Apart(List<InputFile> files) throws IOException {
     boolean anyDelimited = false;
     for (InputFile file : files) {
@@ -84,9 +86,25 @@ record InputFile(
     List<InputFile> read = new ArrayList<>();
     for (InputFile file : files) {
       boolean marked = file.in(ISO_8859_1).beginning(UTF8_MARK.length()).equals(UTF8_MARK);
-      read.add(marked || (anyDelimited && file.in(UTF_8).beginsAsJson()) ? file.in(UTF_8) : file);
+      read.add(
+          marked || (anyDelimited && file.in(UTF_8).beginsAsJson() && file.isUtf8())
+              ? file.in(UTF_8)
+              : file);
     }
     return read;
+  }
+
+  private boolean isUtf8() throws IOException {
+    try (var reader = new InputStreamReader(bytes(), UTF_8.newDecoder())) {
+      reader.transferTo(Writer.nullWriter());
+      return true;
+    } catch (CharacterCodingException e) {
+      return false;
+    }
+  }
+
+  boolean wasFoundInFolder() {
+    return !options.entities.contains(path) && !options.links.contains(path);
   }
 
   private InputFile in(Charset other) {

@@ -126,7 +126,7 @@ final class JsonLinesFile implements Table {
     sawEnds |= lacking == null;
     lackingEnd = lacking == null ? lackingEnd : lacking;
     Header header =
-        Header.parseTyped(
+        Header.parseJson(
                 Stream.concat(names.stream(), Stream.ofNullable(lacking)).toList(),
                 file,
                 this::hasField)

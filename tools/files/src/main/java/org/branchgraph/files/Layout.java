@@ -162,11 +162,17 @@ record Layout(InputFile file, Dialect dialect, List<Line> lines, int start, List
       List<String> pair = line.cells().subList(i, i + 2);
       if (line.hasPairUnder(lines.get(start), i)
           && !pair.stream().allMatch(Numerals::isNumeric)
+          && isPaddedAfter(i)
           && isPairFlush(line, i)) {
         return String.join(" ", pair);
       }
     }
     return null;
+  }
+
+  /** Where single spaces part two columns in every line, they line up only by chance. */
+  private boolean isPaddedAfter(int cell) {
+    return lines.stream().skip(start).anyMatch(line -> line.isPaddedAfter(cell));
   }
 
   /** Ragged lines are flush at their beginning, and often by chance, so other rows must agree. */

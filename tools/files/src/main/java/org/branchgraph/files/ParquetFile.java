@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Parquet. A row's number stands for its line. */
@@ -147,11 +148,27 @@ final class ParquetFile implements Table {
         && Iterables.getFirst(indexes, null) instanceof Map<?, ?> index) {
       addRange(index, titles, parquet.getFileMetaData().numRows());
     }
-    Header header = Header.parseTyped(titles, file, _ -> false);
+    Header header = Header.parseParquet(titles, file);
     if (root.children().stream().anyMatch(ParquetFile::holdsRowNumbers)) {
       header.leaveOutRowNumbers(titles.indexOf(PANDAS_INDEX));
     }
+    nullTyped(root)
+        .filter(titles::contains)
+        .forEach(title -> header.columns().get(titles.indexOf(title)).nullTyped = true);
     return header.withPropNames();
+  }
+
+  private static Stream<String> nullTyped(GroupNode struct) {
+    return struct.children().stream()
+        .flatMap(
+            field ->
+                switch (field) {
+                  case GroupNode inner when inner.isStruct() ->
+                      nullTyped(inner).map(name -> inner.name() + "." + name);
+                  case PrimitiveNode leaf when leaf.logicalType() instanceof LogicalType.NullType ->
+                      Stream.of(leaf.name());
+                  default -> Stream.<String>empty();
+                });
   }
 
   /** A tool that filters or cuts up a file may copy the metadata, which then fits no longer. */

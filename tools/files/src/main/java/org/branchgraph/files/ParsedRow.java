@@ -217,7 +217,7 @@ final class ParsedRow {
       return List.of();
     }
     String[] items = LIST_SEPARATOR.split(text ? cell : cell.strip());
-    if (!text && Arrays.stream(items).anyMatch(String::isBlank)) {
+    if (!text && (cell.strip().endsWith(";;") || Arrays.stream(items).anyMatch(String::isBlank))) {
       throw new BadValue("the list %s has a gap; fill it, or pass --ignore-column", quote(cell));
     }
     return Arrays.stream(items)

@@ -32,6 +32,7 @@ final class Partition {
       Pattern.compile("#(?<autosaved>.+)#|(?<saved>.+?)(\\.~\\d+~|~|\\.bak|\\.BAK|\\.orig)");
   private static final Pattern UNDERSCORED_TABLE =
       Pattern.compile("_[^=]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
+  private static final String DELTA_LOG = "_delta_log";
   private static final Pattern DELTA_FILE =
       Pattern.compile("\"path\":\\s*\"(?:[^\"]*/)?([^\"/]*)\"");
   private static final Pattern HIDDEN = Pattern.compile("[._][^=]*");
@@ -68,12 +69,22 @@ final class Partition {
     return PART.matcher(String.valueOf(path.getFileName())).matches();
   }
 
+  /** People name whole tables as DuckDB names its parts, such as data_2024.csv. */
+  static boolean isSurelyPart(Path path) {
+    return isNamedAsPart(path) && !String.valueOf(path.getFileName()).startsWith("data_");
+  }
+
   /** A folder's files in order, without the markers and checksums that lie beside the parts. */
   static List<Path> parts(Path folder) throws IOException {
     List<Path> parts = new ArrayList<>();
     collect(folder, List.of(), parts);
     if (parts.isEmpty()) {
       throw new BadFileException(folder, "the folder holds no files");
+    }
+    Path table = dataSet(folder.resolve(DELTA_LOG));
+    if (!Files.isDirectory(folder.resolve(DELTA_LOG))
+        && Files.isDirectory(table.resolve(DELTA_LOG))) {
+      checkDeltaLog(table.resolve(DELTA_LOG), parts);
     }
     return parts.stream().sorted().toList();
   }
@@ -100,7 +111,7 @@ final class Partition {
         parts.add(entry);
       }
     }
-    Path log = folder.resolve("_delta_log");
+    Path log = folder.resolve(DELTA_LOG);
     if (Files.isDirectory(log)) {
       checkDeltaLog(log, parts.subList(first, parts.size()));
     }

@@ -116,10 +116,11 @@ final class RiverEnd {
           Predicate<Link> unmarked =
               link ->
                   isDoubtful(link) && rows.stream().noneMatch(now -> now.key().equals(link.key()));
-          if (!listed.isEmpty() || !links.stream().allMatch(unmarked)) {
-            links.stream().filter(unmarked).forEach(others::add);
-            links.removeIf(unmarked);
+          if (listed.isEmpty() && links.stream().allMatch(unmarked)) {
+            askAboutUnmarked(links.iterator().next(), row);
           }
+          links.stream().filter(unmarked).forEach(others::add);
+          links.removeIf(unmarked);
           boolean stands = links.stream().anyMatch(link -> types(listed).contains(link.type()));
           links.removeIf(link -> passIfCopied(link, row));
           Predicate<Link> moves = link -> keyed.contains(List.of(link.type(), link.key()));
@@ -133,8 +134,7 @@ final class RiverEnd {
             boolean certain =
                 stands
                     ? !keysBefore.isEmpty() && types(listed).contains(link.type())
-                    : (possible.size() == 1 && !hasTwin(far) && !unmarked.test(link))
-                        || moves.test(link);
+                    : (possible.size() == 1 && !hasTwin(far)) || moves.test(link);
             if (!possible.contains(link) || (existing == Existing.ADD && (stands || !certain))) {
               others.add(link);
             } else if (certain || existing.replaces()) {
@@ -156,6 +156,18 @@ final class RiverEnd {
               .formatted(quote(reach.id())));
     }
     return others;
+  }
+
+  /** It may as well be a user's link, so no option removes it. */
+  private void askAboutUnmarked(Link link, Fact row) {
+    Existing existing = staging.options.existing;
+    if (existing == Existing.ASK || existing == Existing.UPDATE) {
+      plan.refusals.offer(
+          row,
+          ("a link of the type %s joins %s and %s, and nothing shows whether this row made it;"
+                  + " remove it if so, or pass --replace or --add, which keep it")
+              .formatted(quote(link.type()), quote(reach.id()), quote(farEnd(link))));
+    }
   }
 
   private void passOwn(Link link, Fact row, Link beside) {

@@ -41,7 +41,7 @@ final class Sheet {
     /** The names under which some row has an object. */
     private final Set<String> objects = new HashSet<>();
 
-    /** The fields of JSON that are null, and have no value in any file. They may be objects. */
+    /** The untyped fields that are null, and have no value in any file. They may be objects. */
     private final Set<String> nulls = new HashSet<>();
 
     private final Set<String> filled = new HashSet<>();
@@ -138,8 +138,8 @@ final class Sheet {
 
   /** Parts lie in one data set, and have the same columns, which JSON does not show. */
   private Object tableIdentity() {
-    boolean named = Partition.isNamedAsPart(file.path());
-    if (!named && file.partition().isEmpty()) {
+    boolean named = Partition.isSurelyPart(file.path());
+    if (!file.wasFoundInFolder() || (!named && file.partition().isEmpty())) {
       return this;
     }
     Object jsonName = named ? "" : String.valueOf(file.path().getFileName());
@@ -221,7 +221,11 @@ final class Sheet {
 
   /** R puts all text in quotes, and a missing value in none. */
   boolean isGapAmongNames(Cell cell) {
-    return hasQuotedNames && !hasBareWords && cell.form() == Form.BARE && "NA".equals(cell.value());
+    return hasQuotedNames
+        && !hasBareWords
+        && !cell.column().fromFolder
+        && cell.form() == Form.BARE
+        && "NA".equals(cell.value());
   }
 
   /** Earlier releases copied a river table's columns onto its links. */
@@ -275,7 +279,7 @@ final class Sheet {
     side.columns.putIfAbsent(column.name, column);
     if (cell.value() != null) {
       side.filled.add(column.name);
-    } else if (cell.form() == Form.TYPED && table instanceof JsonLinesFile) {
+    } else if (cell.form() == Form.TYPED && (table instanceof JsonLinesFile || column.nullTyped)) {
       side.nulls.add(column.name);
     }
     if (column.isOpen()) {

@@ -49,11 +49,38 @@ class DoubtfulLinksTest extends RiverTables {
     river("id,to,kind,key\na,b,pumps,k\n");
     assertThat(links()).containsExactly("a monitors b by hand", "a pumps b k");
 
-    graph.links.remove(List.of("a", "monitors", "b", "by hand"));
-    assertNeedsAnOption("id,to,kind,key\na,,,\n");
+    graph.links.remove(List.of("a", "pumps", "b", "k"));
+    assertThatThrownBy(() -> river("id,to,kind,key\na,c,pumps,k\n"))
+        .hasMessageContainingAll("line 2", "'monitors'", "which keep it");
+    options.existing = Existing.REPLACE;
+    river("id,to,kind,key\na,c,pumps,k\n");
+    assertThat(links()).containsExactly("a monitors b by hand", "a pumps c k");
+  }
+
+  @Test
+  @ExpectedToFail("It may as well be a user's link")
+  void aKeyedOutletLosesItsLinkThoughNoRowHasItsTypeAnyMore() throws IOException {
+    options.linkTypeColumn = "kind";
+    options.linkColumns = List.of("key");
+    river("id,to,kind,key\na,b,pumps,k\n");
     options.existing = Existing.REPLACE;
     river("id,to,kind,key\na,,,\n");
+
     assertThat(links()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Without its reach, the key may as well be a user's")
+  void replacingAllReachesRemovesTheLinkOfADeletedOne() throws IOException {
+    options.sourceColumn = "from";
+    options.type = "Reach";
+    river("id,from,to\nr,a,b\ns,b,c\n");
+    graph.entities.remove("s");
+    graph.links.values().removeIf(link -> link.target().equals("s"));
+    options.existing = Existing.REPLACE_ALL;
+    river("id,from,to\nr,a,b\n");
+
+    assertThat(links()).containsExactly("a link b r");
   }
 
   @Test

@@ -119,6 +119,43 @@ class FoldersTest {
     assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("part-1", "Delta Lake");
   }
 
+  @Test
+  void yearlyFilesOverrideEachOther() throws IOException {
+    write("data_2023.csv", "id,peak\ng,310\n");
+    write("data_2024.csv", "id,peak\ng,95\n");
+
+    assertThat(Staged.of(options).shown()).isEqualTo("g{peak=95}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"data_2023.csv, data_2024.csv", "part-0.csv, part-1.csv"})
+  void filesThatAreNamedOneByOneCountInTheirOrder(String first, String last) throws IOException {
+    write(first, "id,peak\nh,1\n");
+    write("fix.csv", "id,peak\ng,5\n");
+    write(last, "id,peak\ng,9\n");
+    options.entities = List.of(dir.resolve(first), dir.resolve("fix.csv"), dir.resolve(last));
+
+    assertThat(Staged.of(options).props("g")).containsEntry("peak", 9L);
+  }
+
+  @Test
+  void aFolderHoldsNoGapOfR() throws IOException {
+    write("type=NA/part-0.csv", "\"id\"\n\"g\"\n");
+
+    assertThat(Staged.of(options).entities().get("g").type()).isEqualTo("NA");
+  }
+
+  @Test
+  void onePartitionOfADeltaTableIsCheckedAgainstItsLog() throws IOException {
+    write("b=1/part-0.csv", "id\ngone\n");
+    write("_delta_log/00000000000000000000.json", "{\"add\":{\"path\":\"b=1/part-0.csv\"}}\n");
+    options.entities = List.of(dir.resolve("b=1"));
+    assertThat(Staged.of(options).entities()).hasSize(1);
+    write("_delta_log/00000000000000000001.json", "{\"remove\":{\"path\":\"b=1/part-0.csv\"}}\n");
+
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContaining("Delta Lake");
+  }
+
   private void write(String name, String text) throws IOException {
     Path path = dir.resolve(name);
     Files.createDirectories(path.getParent());

@@ -269,6 +269,89 @@ class MeantColumnsTest extends RiverTables {
         .hasMessageContainingAll("line 1", "'flow.max'");
   }
 
+  @Test
+  void aJsonRowMaySpellItsEndAndTypeInAnotherCase() throws IOException {
+    river(
+        "{\"id\":\"x\",\"to\":\"y\",\"type\":\"Dam\"}\n{\"id\":\"y\",\"To\":\"a\",\"Type\":\"Weir\"}");
+
+    assertThat(links()).containsExactly("x link y 0", "y link a 0");
+    assertThat(graph.entities.get("y").type()).isEqualTo("Weir");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {":ID", "~id"})
+  void aVendorsIdsComeBeforeAJsonPropCalledId(String title) throws IOException {
+    entities("{\"" + title + "\":\"x\",\"id\":7,\"km:double\":1.5}");
+
+    assertThat(graph.props("x")).isEqualTo(Map.of("id", 7L, "km", 1.5));
+  }
+
+  @Test
+  void aRenamedFieldStaysInARowThatLacksTheIgnoredOne() throws IOException {
+    options.renames = Map.of("flow2", "flow");
+    options.ignoredColumns = List.of("flow");
+    entities("{\"id\":\"x\",\"flow\":1,\"flow2\":10}\n{\"id\":\"y\",\"flow2\":20}");
+
+    assertThat(graph.props("y")).isEqualTo(Map.of("flow", 20L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.5;;", ";;"})
+  void aGapAtTheEndOfAListIsRefused(String cell) {
+    assertThatThrownBy(() -> entities("id,monthly:double[]\nx," + cell + "\n"))
+        .hasMessageContainingAll("line 2", "gap");
+  }
+
+  @Test
+  void jsonThatIsNoUtf8HasTheEncodingOfTheOption() throws IOException {
+    options.encoding = ISO_8859_1;
+    options.entities = files("id\nx\n", "");
+    Files.writeString(options.entities.getLast(), "{\"id\":\"Müritz\"}\n", ISO_8859_1);
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(graph.entities).containsKey("Müritz");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "source target \nAa Ems \nDanube Inn \n",
+        "no  source target\n1   Aa Ems\n100 Danube Inn\n"
+      })
+  void singleSpacesAlignNothing(String table) throws IOException {
+    linkTable(table);
+
+    assertThat(links()).containsExactly("Aa link Ems 0", "Danube link Inn 0");
+  }
+
+  @Test
+  void aRowOfTextMayHaveTheTitleOfTheIdsForItsId() throws IOException {
+    entities("ID,NAME\nIA,Iowa\nID,Idaho\n");
+
+    assertThat(graph.props("ID")).containsValue("Idaho");
+  }
+
+  @Test
+  @ExpectedToFail("it may as well be a row, as id,Indonesian is")
+  void aSecondHeaderThatSharesOnlyItsIdsWithATableOfTextIsRefused() {
+    assertThatThrownBy(() -> entities("id,name\na,Elbe\nid,owner\nc,Ann\n"))
+        .hasMessageContaining("line 3");
+  }
+
+  @Test
+  @ExpectedToFail("each chunk of rows reads all links of its sources")
+  void aHubWithFractionalKeysHasItsLinksReadOnlyAFewTimes() throws IOException {
+    int count = 12_000;
+    var table = new StringBuilder("source,target,key\n");
+    for (int i = 0; i < count; i++) {
+      table.append("a,b,").append(i).append(".5\n");
+      link("a", "link", "b", i + ".5");
+    }
+    linkTable(table.toString());
+
+    assertThat(graph.linksRead).isLessThan(6L * count);
+  }
+
   private void linkTable(String table) throws IOException {
     options.entities = List.of();
     options.links = files(table);

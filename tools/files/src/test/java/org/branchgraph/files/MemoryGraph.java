@@ -30,6 +30,9 @@ final class MemoryGraph implements Graph {
 
   final List<String> notes = new ArrayList<>();
 
+  /** How many links were read by their sources. */
+  long linksRead;
+
   /** Imports files, but stops after so many edits as a crash would. Returns how many it planned. */
   long load(ImportOptions options, long editsMax) throws IOException {
     var progress = new Progress(notes::add);
@@ -102,7 +105,9 @@ final class MemoryGraph implements Graph {
 
   @Override
   public void linksFrom(List<String> ids, Consumer<Link> found) {
-    links.values().stream().filter(link -> ids.contains(link.source())).forEach(found);
+    links.values().stream()
+        .filter(link -> ids.contains(link.source()))
+        .forEach(found.andThen(_ -> linksRead++));
   }
 
   @Override

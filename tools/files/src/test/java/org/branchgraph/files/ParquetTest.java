@@ -117,6 +117,22 @@ class ParquetTest {
     assertThat(graph.props("b")).containsOnlyKeys("line", "tags.count");
   }
 
+  @Test
+  void aColumnOfTheNullTypeMayBeAStructure() throws IOException {
+    var graph = new MemoryGraph();
+    graph.put("a", "", Map.of("box.x", 1.5, "km", 2L));
+    options.entities = List.of(copy("null-typed", "null-typed"));
+    options.existing = ImportOptions.Existing.REPLACE;
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(graph.props("a")).containsOnlyKeys("km");
+  }
+
+  @Test
+  void neo4jsIdsComeBeforeAPropCalledId() throws IOException {
+    assertThat(read("neo4j").props("a")).containsOnlyKeys("uid", "id", "km");
+  }
+
   private Staged read(String fixture) throws IOException {
     options.entities = List.of(copy(fixture, fixture));
     return Staged.of(options);

@@ -34,6 +34,8 @@ write(
     gates=pa.array([[{"no": 1, "name": None}, {"no": 2, "name": "x"}], None]),
     tags=pa.array([[("k", "v")], None], pa.map_(pa.string(), pa.string())),
 )
+write("null-typed", id=pa.array(["a"]), box=pa.nulls(1))
+write("neo4j", **{"uid:ID": pa.array(["a"]), "id": pa.array([1]), "km:double": pa.array([1.5])})
 write("targets", id=pa.array(["a", "b", "c"]), toid=pa.array([["b", "c"], ["c"], []]))
 pq.write_table(
     pa.table(
