@@ -1,0 +1,35 @@
+# Bugs: the Python and Java clients
+
+| Entry | Bug |
+| --- | --- |
+| [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
+| [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
+| [call-sticks-to-frozen-node](call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
+| [client-spends-the-callers-id](client-spends-the-callers-id.md) | A client made the caller's own request id useless |
+| [commit-after-slow-reply](commit-after-slow-reply.md) | A commit after a slow reply was refused, and a late one outlasted its timeout |
+| [ctrl-c-drops-edits](ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
+| [ctrl-c-hangs-exit](ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
+| [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
+| [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
+| [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
+| [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
+| [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
+| [iterators-lose-their-database](iterators-lose-their-database.md) | `history` and `diff` lost their database |
+| [java-listing-misses-edits-after-frame](java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
+| [java-run-misses-wrapped-conflict](java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
+| [java-unchecked-exceptions](java-unchecked-exceptions.md) | An unchecked exception in the Java client dropped edits, or hung a call |
+| [joining-threads-hangs](joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
+| [kept-reads-outlive-revival](kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
+| [naive-pandas-timestamp](naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
+| [new-client-waits-for-frozen-node](new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
+| [resolve-after-close](resolve-after-close.md) | `resolve()` could not answer once the database was closed |
+| [run-counts-computing-as-waiting](run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
+| [run-does-not-repeat-outrun-read](run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
+| [run-repeats-after-its-commit](run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
+| [slow-line-taken-for-lost-node](slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
+| [streams-learn-no-nodes](streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
+| [table-of-absent-prop](table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |
+| [table-written-back-retypes](table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
+| [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
+| [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
+| [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |

@@ -1,0 +1,13 @@
+# Bugs: collection
+
+| Entry | Bug |
+| --- | --- |
+| [absence-rewritten-after-a-restart](absence-rewritten-after-a-restart.md) | A short absence became a day long after a restart |
+| [dead-node-delays-garbage](dead-node-delays-garbage.md) | A dead node delays all later garbage by 24 hours |
+| [mark-misses-shared-entities](mark-misses-shared-entities.md) | The mark missed what some forks share |
+| [put-beside-pruning-of-remains](put-beside-pruning-of-remains.md) | A put failed if its id's remains went between two reads |
+| [put-on-collected-id-wipes](put-on-collected-id-wipes.md) | A put on a collected id made the merge wipe the target's entity |
+| [sweep-harms-open-transactions](sweep-harms-open-transactions.md) | Sweeps tore open snapshots, and took what had been read |
+| [sweep-misses-a-new-node](sweep-misses-a-new-node.md) | A sweep took what a transaction on a new node had read |
+| [touched-garbage-stays](touched-garbage-stays.md) | Inherited garbage stays in a fork whose edits left it unchanged |
+| [vast-cycle-stays](vast-cycle-stays.md) | A garbage cycle whose ids do not fit in memory stays |

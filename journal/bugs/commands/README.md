@@ -1,0 +1,23 @@
+# Bugs: the command line and the ports
+
+| Entry | Bug |
+| --- | --- |
+| [control-characters-printed-raw](control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
+| [digest-uses-first-tag](digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
+| [half-closed-probe-unanswered](half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
+| [history-of-older-node-dated-1970](history-of-older-node-dated-1970.md) | The Python client dated an earlier release's revisions 1970 |
+| [http-forms-refused](http-forms-refused.md) | The HTTP port refused forms of request that 0.2.0 answered |
+| [huge-content-prints-trace](huge-content-prints-trace.md) | `put --content` of a 3 GiB file printed a stack trace |
+| [idle-connections-shut-out-health](idle-connections-shut-out-health.md) | Idle connections shut everybody out of `/health` |
+| [locale-digits](locale-digits.md) | A locale with other digits lost the log at every restart |
+| [lost-output-exits-with-0](lost-output-exits-with-0.md) | A result that could not be written was lost with exit code 0 |
+| [many-globs](many-globs.md) | One call with many globs froze every node |
+| [missing-locale-garbles-arguments](missing-locale-garbles-arguments.md) | With a locale that the machine lacks, arguments were garbled |
+| [notes-dir-under-up](notes-dir-under-up.md) | `up` could not put the notes on another volume |
+| [probe-fails-on-a-slow-machine](probe-fails-on-a-slow-machine.md) | `probe reservoir` failed on a slow machine |
+| [put-of-empty-content](put-of-empty-content.md) | A put of empty content kept the old |
+| [tag-taken-for-the-id](tag-taken-for-the-id.md) | A field such as `gnis:id` replaced the id |
+| [time-of-a-revision](time-of-a-revision.md) | A read at the time of a revision missed it |
+| [torture-disk-faults-alone](torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
+| [up-options-and-stopping](up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
+| [usage-errors-exit-with-1](usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |

@@ -1,0 +1,51 @@
+# Bugs: import and export of tables
+
+| Entry | Bug |
+| --- | --- |
+| [aligned-name-fills-next-column](aligned-name-fills-next-column.md) | An aligned name with a space filled the next column |
+| [carriage-return-swallows-row](carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
+| [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
+| [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
+| [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
+| [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
+| [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
+| [folder-parts-skipped](folder-parts-skipped.md) | Parts of a folder were skipped silently |
+| [gap-in-a-csv-list](gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
+| [gzip-rest-dropped](gzip-rest-dropped.md) | Rows after a gzip member were dropped |
+| [hand-made-link-with-key-0](hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
+| [import-needs-its-note](import-needs-its-note.md) | An interrupted import that adds links was refused on another machine |
+| [import-removes-before-it-replaces](import-removes-before-it-replaces.md) | An import removed old links, and was then refused or interrupted |
+| [interrupted-keyed-junctions](interrupted-keyed-junctions.md) | An interrupted correction of keyed reaches between junctions was refused when it was run again |
+| [joined-csv](joined-csv.md) | CSV files that were joined end to end gave ghost ids, or lost a table |
+| [json-integers-become-text](json-integers-become-text.md) | Integers in JSON and Parquet became text |
+| [json-prop-taken-for-target](json-prop-taken-for-target.md) | A JSON row without `target` took its prop `to` for it |
+| [junction-reach-takes-other-links](junction-reach-takes-other-links.md) | A reach between junctions took another's link, and later removed it |
+| [junction-reach-with-new-key](junction-reach-with-new-key.md) | A reach between junctions doubled its link when its key was corrected |
+| [junction-table-removes-hand-made-links](junction-table-removes-hand-made-links.md) | `--replace-all` of reaches between junctions removed hand-made links |
+| [junction-takes-link-of-another-type](junction-takes-link-of-another-type.md) | A reach without its link took a user's link of another type |
+| [key-respelled](key-respelled.md) | A correction of the link with the key `1.0` added one with the key `1` |
+| [keyed-river-link-of-unlisted-type](keyed-river-link-of-unlisted-type.md) | A keyed river row left its old link if no row had that type any more |
+| [keys-and-empty-parts-widen-replace](keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
+| [links-saved-by-columns](links-saved-by-columns.md) | Links that were saved by columns joined every source to every target |
+| [missing-key-merges-links](missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
+| [na-as-type-and-end](na-as-type-and-end.md) | R's `NA` became a type and an entity |
+| [null-removes-dotted-props](null-removes-dotted-props.md) | A null made `--replace` remove props with dotted names |
+| [number-column-leaves-json-text](number-column-leaves-json-text.md) | `--number-column` left text in JSON as it was |
+| [old-imports-from-mirrors](old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
+| [old-imports-without-trace](old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
+| [old-lists-and-tags](old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
+| [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
+| [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
+| [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
+| [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
+| [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
+| [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
+| [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
+| [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone (partly open) |
+| [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
+| [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row (partly open) |
+| [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
+| [stale-files-in-a-folder](stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
+| [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named (partly open) |
+| [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

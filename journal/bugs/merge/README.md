@@ -1,0 +1,33 @@
+# Bugs: merge
+
+| Entry | Bug |
+| --- | --- |
+| [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
+| [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
+| [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
+| [copy-hides-markers-in-its-parent](copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [dry-run-beside-a-drain](dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
+| [dry-run-lists-what-is-gone](dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
+| [from-fork-point-drops-change](from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
+| [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
+| [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
+| [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
+| [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
+| [merge-loads-all-neighbours](merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
+| [merge-of-large-entity-refused](merge-of-large-entity-refused.md) | On a small heap, the merge of one large entity is refused |
+| [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
+| [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
+| [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
+| [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
+| [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
+| [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
+| [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
+| [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubts a deletion that passes through a study (open) |
+| [retyped-entity-loses-its-remains](retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
+| [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
+| [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
+| [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
+| [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
+| [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
+| [twins-differ-across-copies](twins-differ-across-copies.md) | More ways in which a history differed from its twin |
+| [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |

@@ -1,0 +1,24 @@
+# Bugs: overload and memory
+
+| Entry | Bug |
+| --- | --- |
+| [cold-nodes-under-overload](cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
+| [crowd-at-one-entity](crowd-at-one-entity.md) | A crowd of strong transactions at one entity was refused |
+| [deep-fork-chain](deep-fork-chain.md) | A long chain of forks halted nodes |
+| [deep-request-halts-followers](deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
+| [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
+| [heartbeats-behind-backlog](heartbeats-behind-backlog.md) | A lane with a backlog lost its leaderships |
+| [heavy-commit-is-resent](heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |
+| [history-of-large-entity-refused](history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |
+| [history-of-large-prop](history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
+| [idle-cluster-refused-as-overloaded](idle-cluster-refused-as-overloaded.md) | The Java client refused commits to an idle cluster as overloaded |
+| [jobs-outside-the-budget](jobs-outside-the-budget.md) | Sync, merges and collection took memory outside the budget |
+| [large-commit-holds-a-lane](large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
+| [large-deletes-refuse-each-other](large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
+| [large-values-outside-the-budget](large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
+| [long-lists-exhaust-heap](long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
+| [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
+| [puts-starve](puts-starve.md) | Many puts never committed beside one writer |
+| [refusals-after-a-kill](refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
+| [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
+| [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |

@@ -1,0 +1,10 @@
+# Bugs: replication and the network
+
+| Entry | Bug |
+| --- | --- |
+| [full-accept-queue](full-accept-queue.md) | A full accept queue passed for a partition |
+| [one-broken-link](one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
+| [restart-deadlock](restart-deadlock.md) | A node that restarted could hang before it served |
+| [resumed-shard-goes-unheard](resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |
+| [skipped-split](skipped-split.md) | A parent's snapshot erased the second copy of its child |
+| [split-just-before-a-cut](split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |

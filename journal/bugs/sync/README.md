@@ -1,0 +1,52 @@
+# Bugs: sync and backup
+
+| Entry | Bug |
+| --- | --- |
+| [backup-makes-lost-stamp-trusted](backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
+| [chain-across-revival](chain-across-revival.md) | Backups from both sides of a revival did not restore together |
+| [cluster-is-its-own-predecessor](cluster-is-its-own-predecessor.md) | A restore into the cluster that made the backup blocked its syncs and later restores |
+| [copy-keeps-old-descent](copy-keeps-old-descent.md) | Copies of a tagged mirror did not learn of its source's restore |
+| [damaged-snapshot-travels](damaged-snapshot-travels.md) | A snapshot that a revival had damaged passed for whole elsewhere |
+| [deleted-fork-of-earlier-sync](deleted-fork-of-earlier-sync.md) | A deleted fork of an earlier sync came back unreadable |
+| [export-after-revival-repeats-parent](export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
+| [export-ends-a-backups-pins](export-ends-a-backups-pins.md) | An export that ended during a backup released the backup's snapshots |
+| [export-since-of-mirrors](export-since-of-mirrors.md) | `sync --export --since` of mirrors wrote a set that could never be applied |
+| [export-since-refused](export-since-refused.md) | An export was refused for a branch that the earlier one lacked |
+| [failed-exports-drop-the-base](failed-exports-drop-the-base.md) | Four failed exports made the source forget the last good one |
+| [false-past-through-fork](false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
+| [fork-of-mirror-moves-the-clock](fork-of-mirror-moves-the-clock.md) | A fork of a mirror moves the partner's clock |
+| [full-backup-does-not-supersede-pattern](full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
+| [large-versions-unrestorable](large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
+| [lost-commits-in-hidden-copy](lost-commits-in-hidden-copy.md) | A partner merged lost commits away if no named mirror had them |
+| [lost-history-replaces-mirror](lost-history-replaces-mirror.md) | A source that went back in time replaced mirrors unasked, by files or through a reused name |
+| [main-restored-twice](main-restored-twice.md) | A later whole backup of main split main from its forks in a restore |
+| [manifest-readable-by-all](manifest-readable-by-all.md) | A backup's manifest was readable by everyone |
+| [old-command-restores-new-backup](old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
+| [old-pin-outlives-writers-syncs](old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
+| [partial-backup-vouches-for-other-names](partial-backup-vouches-for-other-names.md) | A backup of one branch let a restored source replace other branches' mirrors |
+| [partner-with-at-sign](partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
+| [plain-backup-is-not-of-all](plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
+| [protected-mirror-replaced](protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
+| [receipts-of-a-vast-run](receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
+| [replaced-mirror-loses-base](replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
+| [replaced-mirror-loses-tags](replaced-mirror-loses-tags.md) | A mirror that was replaced took the partner's tags with it |
+| [rescue-after-copy-from-before-upgrade](rescue-after-copy-from-before-upgrade.md) | With a cold copy from before the upgrade, a rescue merged as no change |
+| [rescued-commits-do-not-merge](rescued-commits-do-not-merge.md) | Commits that were rescued from a mirror did not merge home |
+| [restore-drops-commit](restore-drops-commit.md) | A commit during the last step of a restore was lost |
+| [restore-forgets-lost-history](restore-forgets-lost-history.md) | A restore forgot which copies hold a lost history |
+| [restore-skips-a-backup-silently](restore-skips-a-backup-silently.md) | `restore` did not say that a backup of the chain was left out |
+| [restored-cluster-cannot-fork](restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
+| [restored-cluster-takes-newer-mirror](restored-cluster-takes-newer-mirror.md) | A restored cluster replaced a mirror that was ahead of it, unasked |
+| [restored-forks-of-mirrors](restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
+| [revived-mirror-stays-a-base](revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
+| [rival-histories](rival-histories.md) | A study from the time on a cold copy deleted the newer history's commits |
+| [run-named-by-the-order-of-its-maps](run-named-by-the-order-of-its-maps.md) | A run's name depended on the order of its maps |
+| [second-rescue-replays](second-rescue-replays.md) | A second study of a lost history brought its commits again |
+| [stale-mirror](stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
+| [streamed-forks-unreadable](streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
+| [sync-after-cold-copy](sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
+| [sync-builds-on-revived-copy](sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
+| [tag-through-fork-of-mirror](tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
+| [two-exports-share-a-file](two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
+| [waiting-set-is-dropped](waiting-set-is-dropped.md) | A waiting set is dropped before its base arrives |
+| [writer-drops-pins](writer-drops-pins.md) | A writer could drop a partner's pins |

@@ -1,0 +1,25 @@
+# Bugs: transactions, snapshots and time
+
+| Entry | Bug |
+| --- | --- |
+| [add-conflicts-after-a-read](add-conflicts-after-a-read.md) | An add conflicted if any read followed it |
+| [age-across-eras](age-across-eras.md) | A stale snapshot from an earlier era gave an age of 5 s, however old it was |
+| [age-before-large-merge](age-before-large-merge.md) | A read from before a large merge claimed to be the present |
+| [deposed-leader-refuses](deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
+| [edit-beside-a-drain-is-dropped](edit-beside-a-drain-is-dropped.md) | An edit that undid part of a large merge was dropped by the next merge |
+| [history-beside-a-drain](history-beside-a-drain.md) | `history` skipped commits just after a large merge |
+| [late-commit](late-commit.md) | A commit that had lain in a frozen node was begun afresh |
+| [later-write-loses](later-write-loses.md) | A write lost to one that was acknowledged before it began |
+| [old-nodes-increment-called-full](old-nodes-increment-called-full.md) | The new command called an incremental backup of old nodes a full one |
+| [outcome-never-learned](outcome-never-learned.md) | On a slow shard, a commit's outcome could never be learned |
+| [refusal-in-place-of-conflict](refusal-in-place-of-conflict.md) | The loser of a race got a final error |
+| [reused-commit-id](reused-commit-id.md) | Two commits with one id were taken for one, or both acknowledged |
+| [set-and-add-are-refused](set-and-add-are-refused.md) | Weak commits that set and add on the same entities were refused |
+| [sets-depend-on-order](sets-depend-on-order.md) | Sync files gave different results in different orders |
+| [staged-commit-in-part](staged-commit-in-part.md) | A large delete or sweep was applied in part |
+| [stamp-lacks-an-unread-shard](stamp-lacks-an-unread-shard.md) | A weak snapshot's stamp lacked old commits of a shard that it had not read |
+| [stamp-of-an-earlier-era](stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |
+| [stamps-ahead-of-the-clock](stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
+| [suspended-node](suspended-node.md) | A suspended node served old snapshots as fresh |
+| [weak-reads-in-a-partition](weak-reads-in-a-partition.md) | Weak reads were refused in some partitions |
+| [weak-snapshot-moves-back](weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |

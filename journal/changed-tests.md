@@ -1,438 +1,0 @@
-# Tests that changed after 0.1.0
-
-A fault test may be replaced only by one as strict. A model that wrote none of these changes read every change to a test or judge that
-0.1.0 (5f1a0a3) had, and undid the doubtful ones to see what failed. Additions and changes of names or signatures are left out.
-
-| Change | Verdict | Why |
-| --- | --- | --- |
-| `test_faults.py`: a weak read beside a frozen majority is refused | The promise changed | P4: only a real cut excuses a stale snapshot. The old demand is now made with the majority killed. |
-| `LongEntityTest` cuts the follower off, where it paused the others | The promise changed | The same rule. The bound on steps stays. |
-| `traps/Stage.commitAbove` closes the shard's stamp, where it forged `own_last` | As strict | Nodes now check `own_last`. The helper now asserts the stamp that it got. |
-| `OverloadTest`: 15 MiB of content and a 9 MiB link, for a 33 MiB prop | As strict | Props are limited to 16 MiB. A link is stored twice, so the size is the same. |
-| `PassTest`: long ids in two scenes; `Scene`'s budget in bytes | The promise changed | A cycle whose records do not fit in memory now goes, which a new test demands. 100,000 records of 600 bytes are the same budget. |
-| `RevivalTest` waits for a stamp that is ahead of the clock | As strict | Without the wait, 2 of 4 seeds defer nothing since the garbage is not due yet. None removes it. |
-| `InheritedReadsTest` waited 300 ms after a fork | Narrowed, now restored | Followers could not stand in before the next heartbeat. They now hear of a commit at once, and the wait, which would hide a return of that fault, is gone. |
-| `torture` lost the forgery "a merge that prefers the other side" (9388197) | Weakened, now restored | A starved run may have no conflict to doctor. `VerdictTest.findsAMergeThatPrefersTheOtherSide` shows the judge both wrong outcomes on a fixed history. |
-| `torture` waits 5 s after it has created its entities | As strict | Another client's first weak read could lack them, which P4 allows. The wait precedes the load, and no limit or judge changed. |
-| `AbsentWitnessTest` starts the restored node once, and deletes all seals | As strict | That restore is now detected, so more traces must go to reach the same scene. |
-| `ElectionsTest` is gone; `EntryLogTest` and `SnapshotTest` are rewritten | As strict | They tested an adapter to the former Raft library. `ElectionTest` and `DurabilityTest` cover turns, pre-votes and stored votes. |
-| `SimReplicationTest` and the campaign's judge | Stricter | Real consensus, stuck disks, and a client's own commits also under faults. |
-| `torture`'s judge | Stricter, with one gap, now closed | A cut excuses only the client behind it, and a frozen majority nobody. It had stopped reporting a read-only transaction of unknown outcome. |
-| `torture`'s `corrupt` runs `check` before the next fault | Narrowed, within P1 | Unread damage and a second lost disk are a majority. But damage no longer overlaps a kill or a cut, and no node scrubs its files by itself. |
-| `TransportTest`: order while the socket fills | Weakened, now restored | Each socket got 4 MB in place of 12, and no two senders ran at once. |
-| `BalanceTest`: a returned node leads a shard, where it had to take commits | Weakened, now restored | Packing leaves work where it is. The node must now take commits once the others are short of time. |
-| `BalanceTest` and `StewardTest`: a hot branch must spread on slowed nodes, with three times the writers and a lower `split_load` | The design changed | A branch spreads only when its lane is short of time, so the old forms fail. Deadlines and assertions stay. They now prove less: one that is merely over `split_load` stays where it is. |
-| Two-cluster merges: every edit also wrote to `root`, so that none cancelled out | Weakened, now restored | 1,200 seeds pass without that write. |
-| Two-cluster merges: a "bases differ" conflict is allowed where Git has none | Needed, now narrower | Without it, 2 of 1,200 seeds fail: a mirror lacks the stamps between syncs, a stated limit. It excused every fact of such a merge, and now only the one so reported. |
-| `ReadingTest`: an object inside a list is refused, where any object was | The promise changed | Import flattens nested columns. |
-
-# Tests that changed after 0.2.0
-
-A model that wrote none of the changes below, but for the last section's, read each against the old test.
-
-| Change | Verdict | Why |
-| --- | --- | --- |
-| `PackingTest`: a handover may relieve the lane | As strict | The old demand, two leaders, is still made by the new scene in which no follower has room. |
-| `PackingTest`: 40 forks to a lane | The design changed, and narrower | The bound on leaders in a copyset is the same, but it is checked with 188 forks. With 300 on 72 nodes it failed in one seed of two, and no test has that scene. It concerns speed alone. |
-| `BatchingTest`: its clients say whether they wait | Narrower, now restored | The limits stay, and the load beside the waiting clients is stricter. But a loop now keeps its rate only if the client recognises it, which nothing tested in Java. `CallerTest` does. |
-| `RouteTest` | Stricter | Both old assertions stay, at a stated rate. A slow client must now never ask. |
-| `ChunkSetsTest` flips another bit | Hid a fault, now fixed | The old bit turned format 3 into 2, which went unnoticed. The checksum now covers the format, and `ChunkFormatTest` tries every value of every byte. |
-| `MergeHistoryTest`: a kept start of a restored path | As strict | The exception needs a reported conflict below the entity, and excuses only its mark. |
-| `AccessTest`, `RelayTest`, `LocalClusterTest`, the Python faults | Stricter | Each demands the new failure or exit code by name, and keeps its other assertions. |
-| `BranchIdentityTest`, `LargePropsTest`, `test_bulk.py` | The promise changed | What they dropped is now refused, or taken, and that is tested. |
-| `HeapBudgetTest`, `OverloadTest` | As strict | The three cases of the deleted class are there, and no time or limit moved. |
-| `GrpcServerTest` | Narrower, as its entry says | The stand-in draws for a request itself. `OverloadTest` and `SmallHeapTest` show that real nodes do. |
-| `FileCommandsTest`, `ReimportTest`, `ReadingTest`, `OutlineTest` | The promise changed, or as strict | The stopped import now fails before its first write, so stops in the middle rest on `RandomTablesTest`. |
-| `DataFormatTest` | Stricter | The former fixture is kept byte for byte as `1-early`, beside two new ones. |
-| `SimReplicationTest`, `InheritedReadsTest`, `History`, `Studies`, `Garbage`, and all that now take a seed | As strict or stricter | One wait sets up a scene, and the others are gone. |
-
-## An overloaded lane
-
-`PackingTest.anOverloadedLaneIsRelieved...` ignored its seed, and failed on 11 of 30 others. On three nodes it slowed the leader 60 times and
-the followers 18 times, and demanded that the forks end on two leaders. The steward's figures showed why they often did not: the spare follower
-was 13 to 15% busy, and leading was reckoned at 59%. That is just under 85% of the leader's 90%, so by chance a handover fitted, which is the cheaper remedy.
-The new leader then ran at 45%, and no lane was overloaded. So the system was right, and the test demanded one of two right answers.
-
-That scene now demands that the slow node no longer leads all the forks. A new one, at 100 and 60 times, demands the split, since there no follower has room for
-the whole. Both keep the deadlines, the gathering afterwards, and that no write fails. Two other scenes were tried for the split. At 80 and 36 a handover
-still fitted in 1 of 30 seeds. At 80 and 80 the followers were 65 to 85% busy themselves, and the steward rightly left things alone.
-
-## Votes after a start
-
-| Test | Verdict | Why |
-| --- | --- | --- |
-| `SimReplicationTest.aSnapshotIsSoonAskedForAgain...` also waits until the leader has dropped the laggard's entries | As strict | It assumed that 15 s were enough. In 2 of 20 seeds the leader still had them, so no snapshot was due. The limits after that are the same |
-| The campaign has three more faults, and `torture` too | Stricter | Every seed plays differently |
-
-## Requests of old clients
-
-`BranchIdentityTest.idsThatAreARetentionApartNeverMeet` checked a rule that only protected requests without a generation. Those are now refused,
-which `aRequestWithoutAGenerationIsToldToUpgrade` checks in its place. `LargePropsTest` lost its one assertion on a client that cannot page props.
-
-## Changes to the catalog, and revocation
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `AccessTest` (partition) and `RelayTest` | `RevokeToken` must now fail and name the silent node, where it had to succeed. All later assertions stay | The promise changed |
-| Python, a fork sent to a frozen node had an unknown outcome | A node that is frozen from the start now gives `Unavailable`, and the fork must not exist. A new test freezes it between the ticket and the request, and demands `OutcomeUnknown` and a right `resolve()` | A change is not sent before a node has issued its ticket |
-| `LostChangeTest` | Its scripted node also issues tickets. No assertion changed | The same |
-| The campaign | Has one more user, `LateCopies`, so every seed plays differently | It must generate late and repeated changes |
-
-## A path that starts at a kept entity
-
-`MergeHistoryTest.mergeFromTwoBasesLeavesAWholeGraphAndLosesNothingUnreported` demanded that an entity which no conflict names takes the one side's change.
-But an `unreachable` conflict names the end of the path that `prefer` restores, and that path may start at an entity that the other side had released.
-Seed 17 met this once merges read in another order. The test now expects such an entity to be kept, only if the preferred side keeps it and it leads to the
-conflict's entity, and compares all else as before.
-
-## One memory budget
-
-| Test | Verdict | Why |
-| --- | --- | --- |
-| `TraversalMemoryTest` is gone, and `HeapBudgetTest` is rewritten | As strict | Their classes were replaced. The three cases (never fits, small beside large, fits later) are in `HeapBudgetTest`, and `AccountsTest` adds random histories. |
-| `OverloadTest`: the dead gateway's booking | As strict | Two commits of 33 MiB now fit in a heap of 2 GiB, so the test first fills the leader's shared quarter. Its assertions and times are unchanged. |
-| `GrpcServerTest`: requests that are held back | Narrower | The front end no longer counts a request once a lane has it, so the stand-in node draws for it. Messages that arrive are still refused by the front end. |
-| `GrpcServerTest`: a message of too many objects | The limit changed | It is now the limit on one request: 4 million empty requests are refused on a heap of 256 MiB, where 2 million were. |
-
-## Frames and restores
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `test_a_frame_that_cannot_be_stored_is_refused` | A column of durations in place of one of timestamps | Timestamps are now taken. `test_columns.py` checks their text |
-| `test_chosen_props_and_empty_frames` | Passes `missing_ok=True` | A prop that no row has is now an error |
-| `ChunkSetsTest.damagedChunkOrUnknownFormatIsRefusedAndChangesNothing` | Flips the third bit of each byte, not the first | The first turns format 3 into 2, which is a known one |
-| `History.restored`, the campaign's studies | Restore through `Restore`, as the command does | Stricter: they no longer delete surplus branches, nor wait for the clock |
-
-## Import
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `FileCommandsTest`: two tests of a stopped import | Replaced by one that stops an import and runs it again, and by the crashes in `RandomTablesTest` | There is no list of finished batches. A second run writes the difference, so it also restores a value that was edited in between |
-| `FileCommandsTest`: a river's `km` | Is demanded on the reach, and must be absent from its link | A column goes to one place |
-| `ReimportTest`: a fraction among integers, and the id `4e+05` | The other rows keep their type, and the id its spelling | The branch decides |
-| `ReadingTest`: parallel links | Their keys follow the order of the rows. `CorrectionTest` demands that reordered rows change nothing | Keys no longer come from props |
-| `ReadingTest`: nested lists in JSON, and `2.0` beside `1.5` | They load as JSON text, and the id stays `2.0`. Null in a flat list is still refused | One cell was two ids |
-| `ParquetTest`: a decimal of 18 digits | Is refused unless an option rounds it | It lost digits |
-
-## Batching, routes and packing
-
-- `BatchingTest` now says which of its clients wait, as real clients do, since the lane no longer finds out by trial. Its limits are the same, and the waiting clients now run beside the patient load, not after it.
-- `RouteTest` gives the route a rate, since a client now uses the leaders only if each would have work.
-- `PackingTest` expects 40 forks to a lane in place of 64. Its numbers of forks or lanes are scaled by that ratio. With 300 forks made one by one on 72 nodes, which I tried first, one seed of two put two leaders in one copyset; that was a fault, since conflicts widened the search into a second round of leaders. It is fixed, and the test has both sizes.
-
-## Caches in `LongEntityTest`
-
-Its three tests of cost ran on seed 1 alone. Once they took a seed, they failed on every seed whose simulated caches hold 32 KiB, less than the entity, and one also where
-a fifth of the store's steps pretend to need the disk. They count what a cache saves, so they now run with ample caches, on three seeds. Their bounds are the same, and
-the test of right answers keeps the poor caches.
-
-## Tables of records
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `RocksStoreTest`: a lane reads no file while the disk is in use | The table is dropped from the page cache first, and the test is skipped where the file system does not let it go | A lane now reads what the page cache has, where it used to read only RocksDB's block cache |
-| `RocksStoreTest`: a small range waits for room, and the guard aborts a compaction | Use the meta column in place of the graph's | Both are about RocksDB's compactions. `RecordsTest` demands the same of merges: none without room, and success later |
-| `RocksStoreTest`: a damaged file | Picks the table of records | There is now a second file |
-| `OverlayTest` | Deleted with its class | No read drains the buffer any more, so there is no limit of steps to test |
-
-## Passes without a mark
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `CostTest.passAfterPassFindsJustWhatIsCutOff` | Takes the count of links from a dry run | A pass may now go without a mark, and then counts none. A dry run uses the same cached scans, and must give the same count |
-| The `pass` probe | Waits a retention before each timed pass, and loads the commits with dry runs | Otherwise it would time passes that do not mark |
-
-## Followers that hear of commits later
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `ManyEditsTest`: the count of props | The weak transaction begins after the stamp that created its entity | It is another client's, so nothing promised it that commit. A follower used to hear of each commit at once, which hid that |
-| `RestTest.readsStayFreshWithoutEntries` | Counts entries from 20 s later, with the same limit | The first round of pruning logs a horizon, which rightly wakes a shard |
-
-## Wall clocks
-
-`AgesTest.aJumpOfTheWallClocksOutlastsTheSmallStepsOfADrift` expected a time that the wall clocks had skipped to give the stamp at which the jump was noticed. That stamp can hold
-commits from after the jump, so the time is now refused, and the test expects the refusal.
-
-`ClockRestartTest` failed on an entity that was missing, even from a snapshot that said it was stale (seed 2407, age 5,001 ms). A missing entity now counts as a lacking commit, and needs an age over 5 s as an old value does.
-
-## Resolving in a storm
-
-`SimBranch.write` persists for 60 s, but gave `resolve` a single timeout of 10 s. In seed 192 of `promisesHoldUnderFaults`, faults on three nodes overlapped for all of those 10 s. It now resolves until its own limit,
-and that seed then passed every check with the same faults.
-
-## The only copy's damage
-
-`ScrubTest.theOnlyCopyIsReportedAndGoesOnServing` waited for `status` to list any problem, and then expected the damage. On a machine with six times as many running threads as cores it went on
-before the scrub had found that, so some other problem had come first. It now waits for the damage itself, for as long as before, and its assertions are the same.
-
-## A second reading before 0.3.0
-
-A model that wrote none of them read the changes to tests since 8b36d3f2, that to `LongEntityTest`, and three new tests that were eased before they landed.
-It ran nothing. The first forms of those three are not in the history, so they are judged against the promises.
-
-| Test | Verdict | Why |
-| --- | --- | --- |
-| `RevivalOfShardsTest`: nodes that were only cut off get 5 s before a client writes | **Weakened, and steps around a known loss** | Without the wait, 7 of 10 seeds [lost acknowledged commits](revival.md), made after the network had healed. It takes `--accept-loss` against the command's warning, and `operations.md` states it. But P1's table in `guarantees.md` does not name commits after a revival, and nothing bounds the window at 5 s. The test shows only that the cluster converges. |
-| `RocksStoreTest`: a damaged file | Narrower | It now damages a table of records, as `ScrubberTest` does. RocksDB's tables still hold the meta column and the keys of content, and no test demands that a scan of a damaged one fails. Both kinds should be tried. |
-| `RocksStoreTest`: a lane waits for no file | Narrower | The assertions stay, but only for records, and it is skipped where the page cache keeps the table or `dd` fails. It is the only test that demands a `CacheMiss` of the real store. |
-| `RocksStoreTest`: the two cases of room | As strict for RocksDB | `RecordsTest` refuses a merge without room and demands it later. It does not take the room away in the middle of one, as the guard's case does. |
-| `CostTest`: links counted by dry runs | Slightly narrower | The counts are as exact, and so are the entities left. A round has one real pass in place of three. `passWithoutAMarkMissesNothing` covers the new shortcut, which can only remove less. |
-| The `pass` probe | Sound, but another load | Every timed pass marks. A dry run marks up to three times and does not prune, so the commits' p99 beside passes is not comparable with earlier figures. |
-| `LongEntityTest` | As strict | The same bounds on three seeds. With caches smaller than the entity, only the answers are checked, and no promise asks for more. |
-| `ManyEditsTest` | As strict as P4 | Another client's weak snapshot may lack a commit for 5 s. The counts stay. |
-| `RestTest`: lag under 1,500 ms, for 600 | As strict as P4 | A shard that is awake closes a stamp once a second, so 600 ms cannot always hold. Reads must still be under 200 ms old, and a follower that is cut off under 1 s behind. |
-| `OperatorTest`: the lost node | Enough | It demands that node's name with an absence that still lasts. It would not notice a live node that is listed beside it. |
-| `ScrubTest` | As strict | The same patience and assertions. The problem that came first was never identified. |
-| `OverlayTest` | Rightly gone | Its class is gone. `RecordsTest` compares reads beside drains with a model. |
-| `PackingTest`, `OverduePreparesTest`, the Python tutorial | Stricter | The old scenes stay. The size that had failed is back, adds are recovered too, and a node dies under the tutorial's pool. |
-
-The other changed files only gain tests.
-
-`TimeOfDayTest.aTimeNearAJumpOfTheWallClocksIsRightOrRefused` allowed an error of 600 ms. It now allows 50, also tries jumps of under a second, and runs for 200 rounds in place of 50.
-
-## Traces of commits
-
-`Scene.awaitStored` no longer counts the empty tombstone that pruning leaves for a branch's last commit ([commit-stamps.md](commit-stamps.md)); three tests of `PruneTest` expected nothing at all to be left.
-`onlyTheLastCommitLeavesATraceAndOnlyUntilTheNext` bounds those instead. `Twins` and `History` became stricter: they no longer excuse `(bases differ)` beside a mirror.
-
-## Lists on a node that is cut off
-
-`DeletedNamesTest.aNodeThatNobodyAnswersRefusesNamesUnlessItIsCutOff` demanded that a cut-off node list the branches of its old copy, which is the
-[bug](bug-old-lists-and-tags.md). It now demands `Unavailable`. Its demand that such a node still finds a branch by name stays.
-
-## Mirrors that are ahead, and old imports
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `RestoreTest.restoredClusterGoesOnSyncing…`, `BackupChainTest.partnerWorksOnAMirror…` | The restored cluster syncs with `--take-over` | They demanded [the bug](bug-restored-cluster-takes-newer-mirror.md). `TwoHistoriesTest` demands the refusal. |
-| `BackupChainTest.partnerWorksOnAMirror…`, again | Only the restored cluster's first sync takes over, after a plain one was refused. The syncs before and after it are plain | The option had been given to all of them. |
-| `TwoHistoriesTest.sourceFromAColdCopyExportsNothing…`, `wholeExportAfterARevival…` | The whole export takes over | They demanded [the bug](bug-lost-history-replaces-mirror.md). The second, and new tests, demand the refusal. |
-| `OldImportsTest.riverStaysInForks…` | Its litter is made after the upgrade, and must still be collected | Before the upgrade it [cannot be told from an import](bug-old-imports-without-trace.md). |
-| `DataFormatTest.whatTheFirstRelease…` | `dam` must be kept, where it had to be unkept | The same. |
-| `ChunkSetsTest.runThatReplacesAnAbandonedOne…` | None, but an incomplete set no longer writes to the mirror | `SetOrderTest.syncThatWaitsBehind…` now has an abandoned sync erased from two shards. |
-
-## Stamps that no longer run ahead
-
-These follow from [that fix](bug-stamps-ahead-of-the-clock.md).
-
-| Change | Why |
-| --- | --- |
-| `TimeOfDayTest.aTimeThatNoStampStandsForIsRefused` closes a stamp ahead of the clock, where it forced an election | An election no longer makes such a time. The demands are the same. |
-| `FreshnessTest.aClientCannotTakeAShardsClockIntoTheFuture` takes its wild stamp from the present, and allows a lead of 0.1 s for 3.1 | Its reads now wait for their stamps, so 25 s after its start is no longer the future. |
-| `DamageTest.commitsThatOnlyADamagedReplicasLogHoldsSurvive` rules out checkpoints | The failover takes a second longer, and on one seed a checkpoint then dropped the entries, so that only the node that stays down had the commits. Now the log holds them on every seed, as the test's name demands. |
-
-## The feed's batches
-
-`FeedTest.aBystanderHearsOfManyChangesAtOnceAndOfAllInALull` demanded that a node hear of streaming forks late, which is the [bug](bug-streamed-forks-unreadable.md).
-In its place, a node that is cut off 100 ms after such a fork must be able to read it.
-
-## The named writer's last commit
-
-`Rights.finish` demanded that one of the named writer's single tries succeed at once when the faults had ended. On one seed they came 15 ms after full disks had been freed,
-before the nodes had looked again. That commit is now repeated while it is `Unavailable`, and must still land. The checks on who may commit did not change.
-
-## Open transactions beside a sweep
-
-Four tests of `RevivalTest` demanded what is now the [bug](bug-sweep-harms-open-transactions.md).
-
-| Test | Change |
-| --- | --- |
-| `readAfterTheSweepFindsAllOfItGoneAndMayUseTheIdsAgain` | Demanded a torn snapshot. It now demands `Expired`, and makes its other demands of the next transaction. |
-| `linkOrReadThatRacesTheDeletingCommitWinsOrLosesWholly` | A read that loses may end in `Expired`, which the campaign's `User` also excuses, by its message. What must be left is the same. |
-| `transactionsThatOverlapWithoutEndDoNotStarveIt` | Waits ten minutes before the garbage must go. |
-| `silentNodeIsPassedOverOnlyWhenItsTransactionsCannotWrite` | Demanded that a held entity go after 160 s. Two tests of `HoldsTest` replace it. |
-
-## Four tests made strict again
-
-A model that read the changes since 880b21b found these weakened, and another tightened them. All pass on their usual seeds, so no bug had been hidden there.
-
-| Test | Was weakened to | Now |
-| --- | --- | --- |
-| The campaign's `User.tolerating` | Any `Expired` that said "has been collected since" | As it was. `Garbage.unlessSwept` excuses that error only where the campaign collects, in a weak audit or the first read of a weak revival. The entity must be of a cycle that is neither young nor revived on that branch, or of a study, whose own judge says what may go. |
-| `MergeTest.randomMergesAgreeWithTheModel…` | After one `unreachable` or `route` conflict, any link of the winner | Only links on a path to the conflict's entity that the winner and the result share, or links of the route's entity and type. It does not demand the fewest such links. 200 seeds pass. |
-| `History.checkRefusal` | A failed condition's window was bounded only by commits that flip the outcome | Every commit on a required entity bounds it again. A new case of `HistoryTest` fails without that. |
-| `DamageTest` | No checkpoint before the damage | A second scene waits until the log has dropped the commits. A strong read must be refused or whole, and whole once the healthy replica is back. On each of 200 seeds the shard refused until then. |
-
-## Merges
-
-| Test | Change |
-| --- | --- |
-| `MergeCollectionTest.entityCreatedAgainHasNothingOfItsCollectedBody` | Made the entity again by `put`, and so demanded the [bug](bug-put-on-collected-id-wipes.md). It now uses `create`. |
-| `MergeTest.randomMergesAgreeWithTheModel…` | Its model did not know that `unreachable` and `route` conflicts are settled by other links. Once timing changed, seed 37 drew the first, with a right result. Only after such a conflict may links now be as the winner has them. |
-
-## A reading of the changes made with the bug fixes
-
-A model that wrote none of these changes read every change to a test, judge or harness that 880b21b had, up to cbe47f1. It ran nothing, so each verdict rests on reading alone.
-It found four weakened, which another model then mended in cbe47f1, and it read that too. † marks a change that the sections above do not list.
-
-| Change | Verdict | Why |
-| --- | --- | --- |
-| † The campaign's `User.tolerating` excused every `Expired` that named a collected entity | Weakened, now narrowed | It did so at any level and for any entity. Now only a weak transaction is excused, and only over garbage or a study's entity. That still accepts an error that 880b21b never gave, and that [failed a benchmark run](cost-of-the-fixes.md). |
-| `MergeTest.randomMergesAgreeWithTheModel…` | Weakened, now narrowed | One `unreachable` or `route` conflict excused any of the winner's links. Now it excuses only those that lead to its entity, or are of its route. The model still takes these conflicts from the merge's own report, and allows those links without demanding them. |
-| † The campaign's `History.checkRefusal` | Weakened in one case, now stricter | For a failed condition, only commits that changed its outcome bounded the states, where any commit on the entity had. That is restored. It now also judges three other refusals, the order of writes, and ages. |
-| `DamageTest.commitsThatOnlyADamagedReplicasLogHoldsSurvive` rules out checkpoints | Narrowed, now covered | The scene was changed after a seed failed, and the failing case was dropped. A new test forces the checkpoint, and demands all commits or `Unavailable`, and all once the node is back. |
-| `RevivalTest.transactionsThatOverlap…` waits ten minutes | A limit was eased, with the promise | The collector now waits that long on purpose. The test proves less: garbage had to go in the next pass. |
-| `RevivalTest.silentNodeIsPassedOver…` is gone | It demanded a bug | It demanded that a held entity go. `HoldsTest` demands the opposite, and that retiring the node ends the wait. It has no counterpart of the last demand, that a transaction of a node that was passed over cannot commit. |
-| `RevivalTest.readAfterTheSweep…` | It demanded a bug | It demanded a torn snapshot. The other demands are now made of a strong transaction, where it was a weak one. |
-| `RevivalTest.linkOrReadThatRaces…` allows `Expired` | The promise changed | What must be left is the same. |
-| `DeletedNamesTest.aNodeThatNobodyAnswers…` | It demanded a bug | One exact answer replaces another. |
-| `FeedTest.aBystanderHears…` is replaced | It demanded a bug | It demanded late news. The new limit is 100 ms for 1.5 s, but on three nodes for eight, and nothing bounds the number of updates now. |
-| `RestoreTest.restoredClusterGoesOnSyncing…` takes over first | It demanded a bug | The later syncs are still plain ones. |
-| `BackupChainTest.partnerWorksOnAMirror…` takes over | It demanded a bug; changed more than needed | The option is in the helper, so the original cluster's first sync has it too. A plain sync from a clock that was ahead is no longer in this test. |
-| `OldImportsTest.riverStaysInForks…` and `DataFormatTest.whatTheFirstRelease…` | The promise changed | The upgrade now keeps every entity of 0.1.0. Both still make exact demands. |
-| `ChunkSetsTest.runThatReplacesAnAbandonedOne…` | The same text, but it proves less | Its incomplete set leaves nothing to erase. `SetOrderTest` has that scene now. |
-| `MergeCollectionTest.entityCreatedAgain…` uses `create` | It demanded a bug | The assertions are the same. |
-| `TimeOfDayTest.aTimeThatNoStampStandsForIsRefused` | As strict | It reaches the same state in another way, and still asserts that the stamps are out of order. |
-| `FreshnessTest.aClientCannotTakeAShardsClockIntoTheFuture` | Stricter | The wild stamp is still 25 s ahead, and the lead allowed is 0.1 s for 3.1. |
-| † `ClockRestartTest`, † `ArchiveIT` | Stricter | An age must cover the whole lag. The `put` runs under a missing locale. |
-| † `MemoryGraph` interrupts an import only between reaches | The design changed | It has fewer points of interruption, but `Importer` does keep a reach's edits in one commit, unless they are very many. The helper assumes that, and does not check it. |
-| † `Twins` excuses two differences between conflicts | As strict | Only in the new, varied histories. The old ones make the same draws and demands. |
-| † `Nemesis` has one more fault, and the campaign has `Rights` | Stricter | No fault, count or limit was taken away. Each seed now plays another history. |
-| `Rights.finish` repeats its last commit | Sound | The test is itself new. The commit must still land, and `Denied` still fails it. |
-| † The simulated client sends its time, its last stamp with a commit, and `snapshot_unseen` | As strict | The Java and Python clients send the same. |
-| † `SimFolder` marks a restored disk as lacking batches | As strict | It follows a new method of `Seal`. A move, which loses nothing, leaves only the older trace. |
-| † `torture`'s judge | Stricter | It adds the order of writes, stamps against the clock, and ages against the lag, the last two within 0.5 s. Refusals that it excused are now judged. |
-| † `LargeClusterTest` serves the console through an adapter of its own | As strict | The console no longer is an HTTP handler. The assertions are the same. |
-| † `test_inherited.py`, `test_faults.py`, `TransportTest`, `ComebackTest`, `TestNode`, `LateCopies`, `Stage`, and messages in the harnesses and the benchmark | As strict | Names, signatures, helpers that moved, and formats that no longer depend on the locale. |
-
-The other files only gain tests or helpers. No count of seeds was lowered, and only new tests are marked as expected to fail.
-
-## Fresh seeds
-
-| Test | Change |
-| --- | --- |
-| `RowCacheTest.anEntityThatAForkNeverWrote…` | It counted what a cache saves also on [seeds whose caches hold nearly nothing](fresh-seeds.md). It now gets ample caches, and runs three seeds in place of one. Its limit is the same. |
-| `RecentTroubleTest.namesANodeThatWasLostForADay` | Runs 20 seeds in place of 3. |
-
-## After release 0.3.0: import and the clients
-
-| Test | Verdict | Why |
-| --- | --- | --- |
-| `test_a_worker_defers_its_termination…` | Stricter | It asked whether a handler was installed. It now terminates the worker, and checks its exit code and that every commit has landed. |
-| `FileCommandsTest.aStoppedImportIsFinished…` | The design changed | The note is a tag, so the import is stopped after tagging, and a fork stands for the branch without the note. It replaces the marked `OtherLinksTest.anInterruptedImportThatAddsLinks…`, whose graph in memory has no tags. |
-| `OtherLinksTest`: `anUnchangedRiverLeavesOtherTablesLinks…`, `aKeyedChannelGoes…`, `aRiverLosesOneOfTwoChannelsToTheSameReach`, and the marked `aRowMovesItsLinkAlthough…` | The design changed | Each demanded one reading of a branch that has two. They now demand a refusal, and then the same links with the option. The link that had to stay beside a removed channel moved to `aParallelLinkWithJustTheRiversColumns…`. |
-
-## A reading of the last changes
-
-A model that wrote none of these changes read those to existing tests from cbe47f1 to 597fa01. Each verdict rests on reading alone.
-
-| Change | Verdict | Why |
-| --- | --- | --- |
-| The campaign's `User.tolerating` and `Garbage.unlessSwept` | Stricter | The excuse now needs a weak transaction, and an entity that may be collected. Any entity of a study counts as such. |
-| The campaign's `History.checkRefusal` | Stricter | More commits bound the states in which a condition may have failed, and none fewer. |
-| `MergeTest.randomMergesAgreeWithTheModel…` | Stricter | It excuses only links that lead to the conflict's entity, or are of its route. A later commit only moved a comment. |
-| `DamageTest` | As strict | The set-up moved into a helper with the same steps, and a scene was added. |
-| `TwoHistoriesTest` | Stricter | Two marks are gone, so those tests must pass, and one also demands the take-over. The revival moved into a helper with the same steps and waits. |
-| `ReviveCommandTest` | The design changed | It no longer demands the warning that a blocked shard may have lost commits, since such a shard is now spared. `RevivalOfShardsTest.aSparedShardWaitsForTheNextRequest` shows that the node obeys. No test shows that the command asks for it. |
-| `RecentTroubleTest` | Stricter | It runs 20 seeds in place of 3. |
-| `RowCacheTest.anEntityThatAForkNeverWrote…` | Narrower, for a reason | It counts what a cache saves, and no longer runs with caches that hold nearly nothing. The limit is the same, on three seeds. |
-| `StreamResetsTest` accepts a broken connection | Slightly weakened | After more than 2,048 resets, any `SocketException` passes, so on those runs the reason is not checked. A node without the limit still fails it, since it never closes. |
-| `OtherLinksTest.aRiverLosesOneOfTwoChannels…` | Stricter in one way, narrower in another | The link that must stay now also has the table's column, which is the harder case. The link without that column is no longer in this test. |
-| `EveryRowTest.aFirstRowIsNoFormatRow…` | Stricter | It adds a file with a comment above its header. |
-
-The other files only gain tests or helpers.
-
-## Merges after a restore
-
-| Test | Verdict | Change |
-| --- | --- | --- |
-| `RoundTripTest` | Stricter in two ways, looser in one | It now compares merges after increments of histories with garbage, and studies' merges in those: the heir must have every conflict of the original, but for deletions where mirrors take part. Where mirrors take part, it allows the heir a `deleted or collected` conflict more, which [1% of fresh seeds had](bug-restored-merges-differ.md) before any change. |
-| `HoldsTest.transactionOfANodeThatWasGivenUpCannotCommit` | Restores a demand | It makes the last demand of the removed `RevivalTest.silentNodeIsPassedOver…`, of a node that is retired. |
-
-## The age that a new client is told in a partition
-
-`MirrorFreshnessTest.aNodeThatIsCutOffRefersTheClientOrTellsTheAge` demanded an age of 20 to 60 s for a client whose first transaction came after the cut. Its node cannot tell that from a
-[suspension](bug-suspended-node.md) of any length. The client now reads once before the cut, and the same demands are made of it. A client that is new must be told the greatest age.
-
-`LastCopyTest.aFolderThatNamesAReplicaWhichHasLeft…` now keeps its joiner from making checkpoints. It puts an earlier store beside the current log, and on seeds with a checkpoint in between the node rightly
-called that an old disk. Its seeds and its assertion are the same.
-
-## The refill after a revival
-
-`OperatorTest` gave the fourteen copies that follow a revival one minute in all. They are made in turn, and took 22 to 28 s in 18 runs on free cores. The test failed there in three runs of the whole suite on a starved machine,
-and in none of 35 runs alone. It now gives each further replica that minute, and prints `status` if one stalls. The failed runs kept no logs, so that they were only slow is an inference.
-
-A second reader found that looser: a refill thirty times slower would pass. So `RefillAfterRevivalTest` now holds the same scene to the one minute, in virtual time. The longest of 120 seeds took 20.6 s.
-The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as strict as before, and `MirrorFreshnessTest` looser only for a client whose first read follows the cut, which is now told the greatest age.
-
-## Tests that were made strict again
-
-| Test | Change |
-| --- | --- |
-| `StreamResetsTest` | It demands the reason on every run again, and more than 2,048 resets. It sends small lots, each after the last was acknowledged, so that no reset of the connection overtakes the reason. Its calls are well formed, since the node resets others itself, and those count too. 300 runs all ended after 2,064 resets. |
-| `RevivalTest.transactionsThatOverlap…` | Transactions now overlap and passes run throughout the ten minutes. Each pass must defer, and the first after them must collect. A new test demands the very next pass if the later transaction is on another branch. |
-| `RevivalTest.readAfterTheSweep…` | It makes its demands of a weak transaction again, and also of a strong one. |
-| `RevivalTest.linkOrReadThatRaces…` | A read that is answered must agree with its snapshot. |
-| `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | It [was wrong on 1% of seeds](fresh-seeds.md). On six nodes its 24 writers now use five. It demands several shards with different leaders in one `status`, and on three nodes one shard. |
-
-Each of the ten bugs that a reviewing model had planted in the consensus was planted again on fd3fb7a1. `LogTrapsTest` caught five, `EntryLogTest` three, and `CatchUpTest` and `OldDiskTest` one each.
-
-## A canal beside a reach between junctions
-
-`CorrectionTest.aReachBetweenTwoJunctionsMovesOnlyItsOwnLink` demanded that a new reach takes over a link that was there before it, which [was the bug](bug-junction-reach-takes-other-links.md). It now demands that this link stays as it is, beside the same three others.
-
-## The round trip's excuse for a deletion
-
-`RoundTripTest` no longer allows the original a conflict with a deletion that the heir lacks: [its cause](bug-study-meets-pruned-remains.md) is fixed. Where the original says `deleted or collected`, the heir may still lack the conflict. That can now be said of a target too.
-
-## A full accept queue
-
-`TransportTest.aFrozenPeerWhoseAcceptQueueIsFullIsStillInReach` is now named `…OthersFilledBeforeTheFirstDialIsInReach`, and is otherwise the same, mark included. A new test beside it has the peer's own dials fill the queue.
-
-Where the heir has a `deleted or collected` conflict, all else in the two results must again be equal. Only the counts may differ, and only if it is the target that is in doubt, since more comes back then.
-
-## Folder format 4
-
-`DataFolderTest` and `DataFormatTest` expect an opened folder to say format 4, and the unknown format that is refused is now 5.
-
-## The twins' excuse for a doubted deletion
-
-In varied histories `Twins` took `deleted or collected` for the twin's `deleted`. It now demands the same words.
-
-## Restores and carried bases
-
-| Test | Change |
-| --- | --- |
-| `BackupChainTest` | Stricter. Each restore must leave a branch in one layer, and a second random test restores backups that do not go on from each other. The plain first sync that the second reader missed is there since 17f1597f. |
-| `RestoredPastTest.tagBelowAForkPointStopsNoRestore` | Joined with `tagBelowAForkPointOutlastsALaterBackupOfMain`, which makes its demand too. |
-
-## The Java client's backlog
-
-`BacklogTest`'s two earlier cases now give `Backlog` a timeout of 2 s, since its grace [depends on that](bug-refusals-after-a-kill.md). Their times and assertions are the same.
-
-## Second reading
-
-A model that had not written these changes read them. `BacklogTest` and `TransportTest` are as strict as before, `RoundTripTest` and `Twins` are stricter, and `CorrectionTest` expects another value just as exactly.
-
-## Rival revivals
-
-Two cases of `RevivalOfShardsTest` have more seeds and more demands, and that of a missed split lost its mark: the given-up commits must be in the copies, and every node must end on the live history.
-The case of a second revival calls `forkHistory`, since that revival rightly uses the first one's terms again. Members that open after that call are checked only against each other.
-A second model read these changes, and those to `RevivedPartnerTest.loseAtPartner`, and found the tests as strict as before.
-
-## Links that an import cannot tell
-
-| Test | Change |
-| --- | --- |
-| Four marked tests of `OtherLinksTest` | They asked for the right links without an option, from branches that another history leaves too. Their successors in `DoubtfulLinksTest` ask for a refusal, and for the same links after the option. Narrower forms of two stay marked. |
-| `SeveralTablesTest` | Stricter. A canal must stay even if a river's row has named its ends. |
-
-## The river's doubtful links, read again
-
-A second model found no test weaker that had passed before. One successor of a marked test, `aReachWhosePropsAreGoneDoesNotLeaveItsLinkBetweenOtherJunctions`, only counted the new link. It now demands the exact links,
-after the old one has been removed as the refusal advises.
-
-## Copying a running node's log
-
-`SnapshotTest.aHalfLoadedSnapshotIsFinishedAtRestart` failed once because the node renewed its seal, under another name, while `TestNode.backUp` copied the folder. That helper now lists the files again. No assertion has changed. A second model read it, and found the tests as strict as before.
-
-## Release 0.3.2
-
-| Test | Change | Second reader |
-| --- | --- | --- |
-| `StagedRoomTest` | It never made a stage, so no fix could pass it. It now merges in small pieces. | At least as strict |
-| `RestoredMergesTest.idThatBothUsedAgain…` | It demands no conflict, where it demanded the same ones before and after pruning. | Stricter |
-| `LastCopyTest.replaceAWitness` | Only its signature changed. | As strict |
-| `LostStampTest`, `RestoredRescueTest`, `RevivedPartnerTest` | More cases, and parts of the set-up moved. | None yet |
-| `LostChangeTest` | It connects before a test's timeout of 3 s runs. On a crowded machine, loading the classes had once used that up. | None yet |

@@ -1,0 +1,82 @@
+# Fresh seeds after the fixes
+
+Many fixes to the core had met only on the usual seeds, so a model ran fresh ones on e5d53eb.
+
+| Test | Seeds | Failed |
+| --- | --- | --- |
+| `CampaignTest.promisesHoldUnderFaults` | 400 from 1064900, and 1,200 from 1070000 | 2 |
+| The five other campaigns | 40 each, from 1065400 | 0 |
+| `RightsTest` | 60 from 1066000, and 500 from 1073000 | 0 |
+| `MergeTwinsTest`, `RoundTripTest`, `ModelTest`, `SimReplicationTest` | 60 for each test, from 1066000 | 0 |
+| `traps/`, without the classes that are about size or overload | 24 for each test, from 1067000 | 7, in two tests |
+| Most of `control/`, `collector/` and `log/`, `LivenessTest`, `LateCopiesTest` | 8 for each test, from 1068000 | 5, in two tests |
+
+They showed three bugs, which are fixed: a [replica on the move](../bugs/branches/moving-replica-vouches-for-deleted-branch.md) that vouched for a deleted branch,
+[health before the seal was renewed](../bugs/disks/healthy-before-the-seal-is-renewed.md), and an [absence that was recorded again](../bugs/collection/absence-rewritten-after-a-restart.md).
+
+`RowCacheTest.anEntityThatAForkNeverWroteIsAnsweredWithoutTheStore` failed on six seeds, all even. Those give the nodes caches that evict all the time, where a filter cannot save what the test counts. It now asks for ample caches.
+
+These failed too. No answer is wrong in any of them.
+
+| Test | Seed | What happens |
+| --- | --- | --- |
+| `RestTest.aFrozenLeaderIsReplacedAsSoonAsAnAwakeOne` | 1067017, and 8 of seeds 1 to 600 | The followers' timers are a tick or two apart, so the vote is split (1067017) or the first pre-vote is refused (54). The test's 1,050 ms leave no room for a second try. The longest of the 600 took 1,122 ms. |
+| `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | 1068002 | Nothing was split. The lead moved at about the time of the test's 50 look-ups, which seem to have counted both leaders. |
+| The same | 1068003 | A hot branch on six nodes was not split within 45 s. Not traced. |
+
+Both were traced later, on other seeds.
+
+- **`RestTest`**, 8 of seeds 1 to 500. In the five that were traced the first pre-vote is refused, and in the two traced further the other follower had missed a tick as it woke. The default `Lane.onMultipleOf`
+  rounds a negative clock towards zero, so its timer fires up to 1 ms early. Only the simulation has such clocks, and real lanes do not use that method. With `Math.floorDiv` there and in `Driver.tickBetween`,
+  seeds 1 to 150 pass, of which five failed before. That is applied now, and `SimLaneTest` checks it. Seeds 1 to 1,000 pass, and so do 24 from 1067000. A split vote stays possible, as in any Raft, and costs a second try.
+- **`StewardTest`**, 1 of 112 seeds from 1068000 (1068083). The other nodes' lanes were all over half busy, so none had room for half of the shard, and the steward rightly split nothing. The test assumed such room.
+  It now keeps its clients off one node, and reads the leaders from one `status`. 200 seeds from 1068000 pass.
+
+## On 9063d0c2
+
+| Test | Seeds | Result |
+| --- | --- | --- |
+| `CampaignTest.promisesHoldUnderFaults` | 3,000 from 2100000 | None failed |
+| Twin histories | 6,300 | No graph differed. Three differed in a conflict |
+| `RoundTripTest` | 1,000 | One had [a conflict too many](../bugs/merge/restored-merges-differ.md) |
+
+## On b2a09857 and 01acd58e
+
+| Test | Seeds | Result |
+| --- | --- | --- |
+| `CampaignTest.promisesHoldUnderFaults`, on b2a09857 | 700 from 4100000, and 1,800 from 4101000 | Two showed [a replica that vouched for a deleted branch](../bugs/branches/absent-replica-vouches-for-deleted-branch.md) |
+| The same, on 01acd58e | 1,000 each from 5100000, 5110000 and 5120000 | 5100241 failed |
+| The four other campaigns with faults | 150 each from 5200000, 5210000 and 5220000 | None failed |
+| `RightsTest` | 400 each from 5300000, 5310000 and 5320000 | None failed |
+
+In seed 5100241 a strong transaction's `snapshot` lay below a commit that had been acknowledged 233 ms earlier, and that changed nothing which it read. Its reads were right.
+Two nodes had begun two eras after a power cut, under delayed messages, and for about a second their clocks were 230 to 280 ms apart. [P2](../../docs/guarantees.md#p2-strong-transactions-are-serializable) allows that error up to the difference
+between the clocks. `History.checkAgainstTheClock` takes that difference to be at most 50 ms. The check is left as strict as it is, so that seed still fails.
+
+`TransportTest.framesOfAnySizeArriveInOrderAndAreAnswered` once waited in vain, at a load of over 100 on 32 cores, and passed 60 times of 60 at a load of 50. A receiver that is held up for 3.5 s in the middle of its large frame
+loses its connection, as it [is meant to](../design/sockets-on-lanes.md). That is the likely cause, but the failed run did not record its losses.
+
+## The round trip, after the fixes for lost and damaged snapshots
+
+| Commit | Seeds of `RoundTripTest` | Result |
+| --- | --- | --- |
+| d9defdaa | 600 from 5100000 | None failed |
+| The last of those fixes, a246e724 before a rebase | 800 from 5200000; time ran out before 1,000 | 5200500 failed |
+
+In seed 5200500 a study's merge home has a `type` conflict on an entity in the restored cluster, where the original has one on a prop of that entity. Both report a conflict there.
+It was not traced, nor run on an earlier commit. It looks like the old remains of [a restored chain](../bugs/merge/restored-merges-differ.md).
+
+## After the fixes for false conflicts over garbage
+
+The build had `Studies` and the new rule in `Bygones`. It lacked the later changes for [a busy prop](../bugs/merge/large-merge-holds-its-target.md) and [a collected link](../bugs/merge/collected-link-hides-conflict.md), which have met only the usual seeds.
+
+| Test | Seeds | Failed |
+| --- | --- | --- |
+| `ReusedIdsModelTest` | 500 from 5200000 | 0 |
+| `MergeTwinsTest.variedWithAPartner` | 500 from 5210000 | 0 |
+| `MergeTwinsTest.variedOnOneCluster` | 500 from 5220000 | 5220240 |
+| `RoundTripTest` | 300 from 5230000 | 0 |
+| `MergeTwinsTest.withAPartner` | 500 from 5240000 | 5240253, 5240373 |
+
+Each of the three differs from its twin in a list of conflicts. All three fail too with the two changes taken out. None was traced, and none has a marked test.
+In 5220240 a prop of a reused id has the base `(bases differ)`, where the twin has a value. In 5240253 there is a `deleted or collected` conflict more, after several restores.

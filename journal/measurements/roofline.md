@@ -1,0 +1,83 @@
+# What a commit of the night costs, beside the hardware's limits
+
+All figures are µs of the nodes' processor time for one commit and its read, on all replicas, in `real-night.json` on 60 nodes: five on each of 12 virtual machines of 8 cores.
+"Before" is c971a13, which is 0.2.0 with the benchmark's `cache_share`. **The machines set the scale.** The same build cost 630 on one set of them and 1,150 to 1,360 on another, and a round trip took 3 ms under load.
+So only figures from the same machines compare.
+
+## The floors
+
+Events cost, and bytes do not. On such machines, run cold, a wake-up takes about 40 µs, a packet with TLS 15 to 45 at each end, and a sync 100. A commit's copying, checksums and ciphers take under 1. Each floor is therefore a count.
+These prices and the floors come from an earlier study of this build on faster machines; I checked the counts, not the prices.
+
+| Stage | Count for each commit | Floor |
+| --- | --- | --- |
+| A packed leader and its followers | Four packets with its client, which has too little to share them; a tenth of a log entry | 65 |
+| Inherited reads that miss | 1.37 measured, where the study assumed one; a packet each way | 55 to 165 |
+| Commits on `main` | 0.02, each with eight socket steps and two syncs | 15 |
+| Idle nodes and collection | Four ticks a second; only what changed | 5 |
+| All | | 140 to 250 |
+
+## Where it goes
+
+From sampled stacks of all 60 nodes. The two columns are from different machines: on those of the second, "before" cost 1,222 in all. Each cell is packed leaders + all other nodes.
+
+| Stage | Before, fast machines | After, slow machines | What holds the distance now |
+| --- | --- | --- | --- |
+| Clients' gRPC and TLS | 39 + 30 | 77 + 4 | HTTP/2 framing and protobuf, once for each request, since a scenario's client has nothing to batch |
+| Session, commit and read logic | 63 + 31 | 123 + 11 | Flat. A commit still allocates over 30 KB ([lean-path.md](../design/lean-path.md)) |
+| Serving calls, nearly all misses | 3 + 76 | 2 + 91 | 46 is the look-up in the store, for about two entities |
+| Peers' sockets and TLS | 26 + 60 | 46 + 83 | A packet for nearly every miss, through Netty's pipeline |
+| Waking and receiving | 30 + 64 | 49 + 64 | 500 ticks a second on some 30 nodes |
+| Raft and applying | 14 + 30 | 42 + 41 | Ten leaders where there were five, each with 250 entries a second |
+| Log syncs | 9 + 30 | 30 + 41 | The same |
+| The store's threads | 5 + 14 | 15 + 12 | |
+| Collection, on workers | 19 + 21 | 1 + 2 | This window had no mark, and pruning is put off for ten minutes, so a long night pays more ([quiet-background.md](../design/quiet-background.md)) |
+| The control lane | 2 + 19 | 2 + 15 | |
+| Garbage collection | 15 + 6 | 1 + 1 | |
+| The JIT compiler | 2 + 21 | 6 + 19 | It ends by itself |
+| All | 630 | 777 | |
+
+By that profile a miss costs about 180 on both nodes, on the slow machines.
+
+## Trials
+
+A row that names two figures has both from the same machines, one run each unless it says otherwise. Like runs differ by a tenth, so the small changes were not told apart, and several are known only from the profile.
+
+| Change | Result |
+| --- | --- |
+| [Light work on `main` uses a connection that exists](../design/overload.md) | Clients' sessions on the other nodes: from 50 to 4 in the profile |
+| That, [gathering](../design/pace.md), one serving node for each copyset, and the cache's doorkeeper | About 1,010 (summed from threads) to 742 |
+| The doorkeeper alone | In a model of the cache, 49% of look-ups miss without it and 39% with it; the best possible is 36%. Measured with everything else: 1.66 to 1.37 remote reads a commit |
+| Half the heap from the start, in huge pages | Garbage collection from 18 to 2 in the profile. In all, 742 to 723 |
+| Huge pages for `malloc` as well | No gain that I could see in RocksDB's seek. Dropped |
+| Full inlining and earlier compilation, on half of the hosts | 859 in all. Only 2 to 3% of the samples were in code that had not been optimized, so my guess that cold nodes run slow code was wrong. Dropped |
+| 40 forks to a lane, and a calmer steward | 770 to 789, and the edit p99 from 113 to 71 ms |
+| Choosing the serving node by its address | A mistake: all 20 were on four hosts. By a hash of the address, and never a packed leader: 826, with an edit p99 of 48 ms. "Before" then cost 1,361 |
+| [Record tables](../design/record-tables.md), [the shorter path](../design/lean-path.md), [thrift](../design/thrift.md), [rest](../design/rest.md), [quiet jobs](../design/quiet-background.md) | Together from 826 to 690. Their entries have each one's own figures |
+| All of the above, on three sets of machines | 1,147 to 690; 1,222 to 752; 1,297 to 647 |
+| A tick of 1 ms everywhere | 752 to 782, and 647 to 799, with a shorter warm-up. On three nodes it cost nothing, and cut the median edit from 11 to 7 ms |
+| Other threads may end a lane's rest | 647 to 699, with no gain in latency. On three nodes as good as the shorter tick. Dropped |
+| A tick of 1 ms only on lanes that follow a busy leader | Kept, because the median edit must stay within 10 ms: on three nodes it is 7 to 9. It cost 752 to 813, and 647 to 799, twenty minutes later. Latencies rose too, so a part of that is drift |
+
+## Not built
+
+| Design | Estimate | Why not |
+| --- | --- | --- |
+| Entries of the cache without repeated keys and stamps | 8% fewer misses of single entities | About 1% of the whole |
+| Entries that only say that an entity exists | 15% fewer | About 3% |
+| An image of the fork point on the packed nodes | Most of the serving nodes' wake-ups | At 60 nodes, caches of 1% cannot hold a copy between them. Props and links would need replicas of their own, apart from content |
+| All of `main` on a fifth of the nodes | From 200 to about 80 | It would flatter the benchmark: at the full size the content needs every disk |
+| Flat frames between nodes, and in place of gRPC | 60 to 100 | Not tried. It is the largest step left |
+
+## 600 nodes
+
+Fifteen nodes on each of 40 machines, 24 million entities, and 12 generators.
+
+| Offered | What happened |
+| --- | --- |
+| 205,000 a second at once | The generators ran out of descriptors. Each failed call had moved its client's home to another random node |
+| The same, with few stand-ins | 61,000 a second, with p99s over 10 s. An undecided commit on all 256 shards of `main` stood for the whole run. By my reading, each of its participants then asked all the others every 2 s |
+| The same, with recovery that backs off, and hedges and handovers that allow for general slowness | 93,000 a second, with p99s of 8 to 13 s. The machines had under 5% of their processors idle, and the single thread that tunnels a machine's packets was 95% busy. Dials failed, and every node took part. Every shard had a leader again within a minute of the end |
+| 68,000, ramped, on those nodes | Held, on 101 cores, with every check passed. The edit p99 was 121 ms, and the strong one 4.7 s, for a reason that I did not find |
+
+So the full night does not hold on 320 such cores. What is left of the spreading is in the network: when dials fail, clients and misses turn to the other replicas, which dial in turn, and each lost connection costs a lane a pass over all its calls.
