@@ -17,7 +17,16 @@
 
   <modules>
     <module>api</module>
-    <module>server/core</module>
+    <module>server/runtime</module>
+    <module>server/model</module>
+    <module>server/shard</module>
+    <module>server/cluster</module>
+    <module>server/gateway</module>
+    <module>server/history</module>
+    <module>server/sync</module>
+    <module>server/merge</module>
+    <module>server/collector</module>
+    <module>server/assembly</module>
     <module>server/raft</module>
     <module>server/storage</module>
     <module>server/transport</module>
@@ -57,7 +66,52 @@
       </dependency>
       <dependency>
         <groupId>org.branchgraph</groupId>
-        <artifactId>branchgraph-core</artifactId>
+        <artifactId>branchgraph-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-sync</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-merge</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-collector</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-assembly</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

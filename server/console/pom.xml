@@ -15,11 +15,16 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
-      <artifactId>branchgraph-core</artifactId>
+      <artifactId>branchgraph-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java-util</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-model</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-assembly</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-console</artifactId>
     </dependency>
     <dependency>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
-      <artifactId>branchgraph-core</artifactId>
+      <artifactId>branchgraph-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
@@ -40,7 +40,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
           <importPaths>
-            <importPath>${project.basedir}/../core/src/main/proto</importPath>
+            <importPath>${project.basedir}/../runtime/src/main/proto</importPath>
           </importPaths>
         </configuration>
       </plugin>

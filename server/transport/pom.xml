@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
-      <artifactId>branchgraph-core</artifactId>
+      <artifactId>branchgraph-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

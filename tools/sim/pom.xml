@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
-      <artifactId>branchgraph-core</artifactId>
+      <artifactId>branchgraph-assembly</artifactId>
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.api.DiskUse;
-import org.branchgraph.core.cluster.Salvage;
+import org.branchgraph.core.cluster.recovery.Salvage;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.storage.Scrubber;

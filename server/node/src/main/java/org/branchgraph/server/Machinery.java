@@ -7,7 +7,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.branchgraph.core.cluster.NodeSettings;
-import org.branchgraph.core.cluster.SetAside;
+import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.node.Host;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.core.runtime.HeapBudget;

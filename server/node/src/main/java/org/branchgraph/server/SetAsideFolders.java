@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.branchgraph.core.cluster.SetAside;
+import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.storage.RocksStore;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package org.branchgraph.server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
-import org.branchgraph.core.cluster.Salvage;
+import org.branchgraph.core.cluster.recovery.Salvage;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Descriptors;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.branchgraph.core.cluster.SetAside;
-import org.branchgraph.core.cluster.SetAside.History;
+import org.branchgraph.core.cluster.recovery.SetAside;
+import org.branchgraph.core.cluster.recovery.SetAside.History;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.storage.RocksStore;

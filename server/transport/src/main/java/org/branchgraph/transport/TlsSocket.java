@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
  * A stream of bytes over TLS, on whichever event loop it has been given to.
  *
  * <p>Most packets between nodes carry one small frame, and meet code that has left the processor's
- * caches. A Netty channel then costs more than the kernel does (journal/thin-sockets.md). So this
- * drives the TLS engine itself, through buffers that all sockets of a thread share, and keeps only
- * what the kernel would not take or has delivered in part.
+ * caches. A Netty channel then costs more than the kernel does (journal/design/thin-sockets.md). So
+ * this drives the TLS engine itself, through buffers that all sockets of a thread share, and keeps
+ * only what the kernel would not take or has delivered in part.
  */
 final class TlsSocket implements EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(TlsSocket.class);

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.sync.OversizedChunk;
+import org.branchgraph.core.sync.chunk.OversizedChunk;
 
 /** Temporary files that stand in for the chunks of older backups which no cluster would take. */
 final class RecutFiles implements AutoCloseable {

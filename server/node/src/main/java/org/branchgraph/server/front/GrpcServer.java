@@ -35,7 +35,7 @@ import org.branchgraph.api.Requests;
 import org.branchgraph.api.TransactionsGrpc;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.transaction.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.server.lane.Lanes;
 import org.jspecify.annotations.Nullable;
 

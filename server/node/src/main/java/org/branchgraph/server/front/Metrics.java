@@ -25,8 +25,8 @@ import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.transaction.ReplyBatch;
-import org.branchgraph.core.transaction.ReplyDraft;
+import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyDraft;
 
 /** A node's figures for Prometheus. Thread-safe. */
 public final class Metrics {

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.branchgraph.api.Replies;
-import org.branchgraph.core.transaction.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyBatch;
 
 /** Lets a batch of replies write itself into gRPC's buffers. */
 final class ReplyMarshaller implements Marshaller<ReplyBatch> {

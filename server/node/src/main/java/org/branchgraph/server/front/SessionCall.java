@@ -7,7 +7,7 @@ import org.branchgraph.api.CallHeaders;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.transaction.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.jspecify.annotations.Nullable;
 
 /**

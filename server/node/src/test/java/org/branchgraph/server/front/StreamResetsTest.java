@@ -22,7 +22,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.transaction.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.server.lane.Lanes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -14,7 +14,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyBatch;
 
 /** One session stream. Partitions do not touch it; it ends with the node, or when told to. */
 final class Connection {

@@ -2,7 +2,7 @@ package org.branchgraph.sim.world;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.cluster.SetAside;
+import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
-import org.branchgraph.core.cluster.Salvage;
+import org.branchgraph.core.cluster.recovery.Salvage;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;

@@ -18,7 +18,7 @@ import org.branchgraph.api.Manifest;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.sync.Chunk;
-import org.branchgraph.core.sync.OversizedChunk;
+import org.branchgraph.core.sync.chunk.OversizedChunk;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.Props;
 import org.junit.jupiter.api.Test;

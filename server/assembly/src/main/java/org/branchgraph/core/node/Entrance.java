@@ -1,0 +1,182 @@
+package org.branchgraph.core.node;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import io.grpc.MethodDescriptor;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.Requests;
+import org.branchgraph.core.access.Authenticator;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.transaction.session.Session;
+
+/** One lane's {@link Frontend}: it lets in callers with a good token, and shows out the revoked. */
+final class Entrance implements Frontend {
+  private static final long OPEN_MILLIS = 3000;
+  private static final long REVIVE_REFRESH_MILLIS = 1000;
+  private static final long IDLE_CHECK_MILLIS = 20;
+  private static final long LATECOMERS_MILLIS = 5000;
+
+  private final Gateway gateway;
+  private final Api api;
+  private final Membership membership;
+  private final Replication replication;
+  private final Authenticator authenticator;
+  private final Set<Visit> visits = new LinkedHashSet<>();
+  private boolean shut;
+
+  private final class Visit implements Stream {
+    final String token;
+    final Session session;
+    final Consumer<Failure> ended;
+
+    Visit(String token, Session session, Consumer<Failure> ended) {
+      this.token = token;
+      this.session = session;
+      this.ended = ended;
+    }
+
+    @Override
+    public void receive(Requests requests, Runnable started) {
+      session.receive(requests, started);
+    }
+
+    @Override
+    public void renew() {
+      session.renew();
+    }
+
+    @Override
+    public void close() {
+      visits.remove(this);
+      session.close();
+    }
+  }
+
+  Entrance(Gateway gateway, Api api, Membership membership, Replication replication) {
+    this.replication = replication;
+    this.gateway = gateway;
+    this.api = api;
+    this.membership = membership;
+    authenticator = new Authenticator(gateway.lane(), gateway.catalog());
+  }
+
+  @Override
+  public Lane lane() {
+    return gateway.lane();
+  }
+
+  @Override
+  public Collection<MethodDescriptor<?, ?>> methods() {
+    return api.methods();
+  }
+
+  @Override
+  public Caller authenticate(String token, Deadline deadline) {
+    if (!membership.hasJoined()) {
+      throw UNAVAILABLE.because("this node has not joined its cluster yet");
+    }
+    Caller caller = authenticator.authenticate(token, deadline);
+    if (shut) {
+      throw UNAVAILABLE.because("this node has retired and is stopping");
+    }
+    return caller;
+  }
+
+  @Override
+  public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline) {
+    Caller caller = authenticate(token, deadline);
+    if (method.equals(ClusterGrpc.getReviveShardsMethod())) {
+      // The one change that must work without the catalog, which may be what is lost.
+      gateway.catalog().refreshIfReachable(deadline.within(REVIVE_REFRESH_MILLIS));
+      caller = authenticator.known(token);
+    } else if (!api.onlyReads(method) && caller.role() != Caller.Role.READER) {
+      // This node may have missed a revocation, and the call might wait until a partition heals.
+      gateway.catalog().refresh(deadline);
+      caller = authenticator.known(token);
+      // Earlier releases send no ticket, and the caller may have gone on through another node.
+      if (deadline.abandoned().getAsBoolean()) {
+        throw UNAVAILABLE.because("the caller left before the call began");
+      }
+    } else if (!method.equals(ClusterGrpc.getGetStatusMethod())) {
+      caller = confirmed(caller, token, deadline);
+    }
+    return api.call(method, caller, request, deadline);
+  }
+
+  @Override
+  public Stream open(String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
+    Deadline deadline = lane().deadline(OPEN_MILLIS);
+    Caller caller = confirmed(authenticate(token, deadline), token, deadline);
+    Visit visit = new Visit(token, gateway.sessions().open(caller, replies), ended);
+    visits.add(visit);
+    return visit;
+  }
+
+  /** A folder that was put back may have forgotten a revocation which this node had confirmed. */
+  private Caller confirmed(Caller caller, String token, Deadline deadline) {
+    if (!replication.mayBeOld() || gateway.catalog().ageMillis() != Long.MAX_VALUE) {
+      return caller;
+    }
+    try {
+      gateway.catalog().refresh(deadline);
+    } catch (Failure unanswered) {
+      throw UNAVAILABLE.because(
+          "this node's folder may be an old copy, and it has not heard from the catalog since it"
+              + " started; see `branchgraph status`");
+    }
+    return authenticator.known(token);
+  }
+
+  /** Ends the streams whose token is no longer good. */
+  void recheck() {
+    for (Visit visit : List.copyOf(visits)) {
+      try {
+        authenticator.known(visit.token);
+      } catch (Failure denied) {
+        visit.close();
+        visit.ended.accept(denied);
+      }
+    }
+  }
+
+  /**
+   * Sends clients elsewhere, and lets their open transactions finish, unless the cluster itself is
+   * gone. Those that a client with no other node begins meanwhile get only a moment.
+   */
+  Done drain(long millis) {
+    gateway.sessions().drain();
+    Deadline moment = lane().deadline(LATECOMERS_MILLIS);
+    Deadline patience = lane().deadline(millis);
+    while (moment.passed()
+        ? gateway.sessions().hasEarlierTransactions()
+            && gateway.catalog().isInReach()
+            && !patience.passed()
+        : !gateway.sessions().isIdle()) {
+      lane().sleep(IDLE_CHECK_MILLIS);
+    }
+    return DONE;
+  }
+
+  /** Ends all transactions, and lets nobody in again. Clients find out when the node has gone. */
+  Done shut() {
+    shut = true;
+    List.copyOf(visits).forEach(Visit::close);
+    return DONE;
+  }
+}

@@ -1,0 +1,28 @@
+package org.branchgraph.core.node;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.cluster.recovery.SetAside;
+import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.store.Store;
+
+/**
+ * All that a node takes from the world around it.
+ *
+ * @param lanes at least one; the first is the control lane
+ * @param wallMicros the machine's time since 1970, which may be wrong
+ * @param secrets the source of new tokens; must be thread-safe, and unpredictable outside tests
+ */
+public record Host(
+    Network network,
+    List<Lane> lanes,
+    HeapBudget heap,
+    Store store,
+    SetAside setAside,
+    Replication replication,
+    LongSupplier wallMicros,
+    RandomGenerator secrets) {}

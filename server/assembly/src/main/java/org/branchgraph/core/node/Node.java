@@ -1,0 +1,196 @@
+package org.branchgraph.core.node;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.branchgraph.api.DiskUse;
+import org.branchgraph.core.access.Revocations;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.NodeSettings;
+import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.Timings;
+import org.branchgraph.core.cluster.WarmUp;
+import org.branchgraph.core.cluster.time.ClusterClock;
+import org.branchgraph.core.collector.Collector;
+import org.branchgraph.core.collector.fence.Gatekeeper;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.InheritedCache;
+
+/** One node. Make it while its lanes are idle; after that, any thread may call its methods. */
+public final class Node {
+  private static final long HAND_OVER_MILLIS = 3000;
+
+  private final Host host;
+  private final Lane control;
+  private final Exchange exchange;
+  private final CatalogService catalog;
+  private final ClusterClock clock;
+  private final Membership membership;
+  private final HeapBudget heap;
+
+  private final List<Entrance> entrances = new ArrayList<>();
+  private final List<Gatekeeper.Gate> gates = new ArrayList<>();
+
+  public Node(Host host, NodeSettings settings) {
+    this.host = host;
+    heap = host.heap();
+    control = host.lanes().getFirst();
+    exchange = new Exchange(host.network(), host.lanes());
+    Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
+    catalog = new CatalogService(rpc, host.store(), settings.seeds());
+    clock = new ClusterClock(control, host.wallMicros());
+    membership =
+        new Membership(
+            new NodeParts(
+                rpc, settings, host.store(), host.setAside(), host.replication(), catalog, clock),
+            exchange,
+            update -> Tokens.addFirst(update, settings.adminToken(), clock.now()));
+    InheritedCache cache = new InheritedCache(settings.inheritedBytes());
+    exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
+    Collector.install(gates, host.store());
+  }
+
+  private void equip(Rpc rpc, InheritedCache cache) {
+    Lane lane = rpc.lane();
+    membership.vitals().watch(lane.failingJobs());
+    Catalog access = catalog.on(lane);
+    Router router = new Router(rpc, access);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap);
+    Api api = new Api();
+    Services services =
+        new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
+    services.registerOnEveryLane();
+    Revocations revocations = new Revocations(access);
+    catalog.watch(List.of(Table.TOKENS), revocations::forget);
+    services.replicas().checkTokensWith(revocations::requireGood);
+    gates.add(new Gatekeeper.Gate(gateway, services.replicas()));
+    if (lane.equals(control)) {
+      services.registerOnControlLane();
+    }
+    if (!lane.equals(control) || host.lanes().size() == 1) {
+      Entrance entrance = new Entrance(gateway, api, membership, host.replication());
+      catalog.watch(List.of(Table.TOKENS), () -> lane.execute(entrance::recheck));
+      entrances.add(entrance);
+    }
+  }
+
+  /** How many reads this node has sent to others since it started. */
+  public long remoteReads() {
+    return gates.stream().mapToLong(gate -> gate.gateway().router().remoteReads()).sum();
+  }
+
+  /** Fails until the node has joined. */
+  public CompletableFuture<Figures> figures() {
+    return control.submit(
+        () -> {
+          if (!membership.hasJoined()) {
+            throw UNAVAILABLE.because("this node has not joined its cluster yet");
+          }
+          return Figures.of(membership, gateway());
+        });
+  }
+
+  /**
+   * Puts a front end's running total of refusals into the status. Call it before {@link #start}.
+   */
+  public void reportRefusals(LongSupplier total) {
+    membership.vitals().countRefusalsWith(total);
+  }
+
+  /** For the front end to count what it holds. */
+  public HeapBudget heap() {
+    return heap;
+  }
+
+  /** Puts the latency that a front end measures into the status. Call it before {@link #start}. */
+  public void reportTimings(Supplier<Timings> source) {
+    membership.reportTimings(source);
+  }
+
+  /** As {@link #reportTimings}, for what the store cannot say of the disk. */
+  public void reportFolder(Supplier<DiskUse> source) {
+    membership.reportFolder(source);
+  }
+
+  /** For a start into a busy cluster. Call it before {@link #start}. */
+  public void warmUpWith(WarmUp warmUp) {
+    membership.warmUpWith(warmUp);
+  }
+
+  /** Listens to the network, and founds, joins or resumes. Ends when the node {@link #isReady}. */
+  public CompletableFuture<Done> start() {
+    host.network().listen(exchange.listener());
+    return control.submit(
+        () -> {
+          membership.join();
+          return Done.DONE;
+        });
+  }
+
+  /** Whether it belongs to a cluster, and is not draining. */
+  public boolean isReady() {
+    return membership.hasJoined() && !membership.isDraining();
+  }
+
+  /** 0 until it belongs to a cluster. */
+  public long clusterId() {
+    return Figure.CLUSTER_ID.in(catalog.view());
+  }
+
+  /** Whether no peer could give it all its replicas back. Ask once it has joined. */
+  public boolean holdsOnlyCopy() {
+    return Roster.holdsOnlyCopy(catalog.view(), host.network().self());
+  }
+
+  /** The lanes on which clients are served: all but the control lane, unless that is all. */
+  public List<Frontend> frontends() {
+    return List.copyOf(entrances);
+  }
+
+  /**
+   * Checks tokens on the control lane, which a busy data lane does not hold up. Serves no calls.
+   */
+  public Frontend tokenChecks() {
+    return new Entrance(gateway(), new Api(), membership, host.replication());
+  }
+
+  /** The control lane's, for jobs that run inside the node. Use it on that lane. */
+  public Gateway gateway() {
+    return gates.getFirst().gateway();
+  }
+
+  /** Sends clients elsewhere and hands over leadership. Open transactions get so long to end. */
+  public CompletableFuture<Done> drain(long transactionsMillis) {
+    return control.submit(() -> handOver(transactionsMillis));
+  }
+
+  private Done handOver(long transactionsMillis) {
+    List<Promise<Done>> clients =
+        entrances.stream()
+            .map(each -> control.on(each.lane(), () -> each.drain(transactionsMillis)))
+            .toList();
+    membership.drain(HAND_OVER_MILLIS);
+    Promise.awaitAll(clients);
+    membership.leaveIfRetired(
+        () -> entrances.forEach(each -> control.on(each.lane(), each::shut).await()));
+    return Done.DONE;
+  }
+}

@@ -1,0 +1,154 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.util.List;
+import org.branchgraph.api.Accepted;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.RetireRequest;
+import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.placement.SplitPoints;
+import org.branchgraph.core.cluster.placement.Spread;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The calls with which an operator watches and steers the cluster. */
+public final class ClusterApi {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterApi.class);
+  private static final long REFRESH_MILLIS = 300;
+
+  private interface Order<Q> {
+    void carryOut(ClientChange change, Catalog.Update update, Q request);
+  }
+
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Membership membership;
+
+  public ClusterApi(Lane lane, Catalog catalog, Clock clock, Membership membership) {
+    this.lane = lane;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.membership = membership;
+  }
+
+  public void register(Api api) {
+    api.serve(
+        ClusterGrpc.getGetStatusMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> status(deadline));
+    serveChange(api, ClusterGrpc.getRetireNodeMethod(), ClusterApi::retire);
+    serveChange(api, ClusterGrpc.getSplitShardMethod(), ClusterApi::split);
+    serveChange(api, ClusterGrpc.getMoveReplicaMethod(), ClusterApi::move);
+    api.serve(ClusterGrpc.getReviveShardsMethod(), Caller.Role.ADMIN, this::revive);
+  }
+
+  private <Q extends Message> void serveChange(
+      Api api, MethodDescriptor<Q, Accepted> method, Order<Q> order) {
+    api.serve(
+        method,
+        Caller.Role.ADMIN,
+        (caller, request, deadline) -> {
+          ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
+          change.make(
+              update -> {
+                order.carryOut(change, update, request);
+                return Receipt.newBuilder();
+              });
+          return Accepted.getDefaultInstance();
+        });
+  }
+
+  private ClusterStatus status(Deadline deadline) {
+    catalog.refreshIfReachable(deadline.within(REFRESH_MILLIS));
+    return membership.status(lane);
+  }
+
+  private RevivalList revive(Caller caller, ReviveRequest request, Deadline deadline) {
+    if (request.getAcceptLoss()) {
+      LOG.warn("User '{}' gives up the data on {}", caller.user(), request.getLostList());
+    }
+    return membership.revive(lane, request, deadline);
+  }
+
+  private static void retire(ClientChange change, Catalog.Update update, RetireRequest request) {
+    NodeRow node = Roster.find(update, request.getNode());
+    change.requireUnchanged(update, Table.NODES, node.getAddress());
+    int replicas = Roster.rules(update).getReplicas();
+    long staying = Roster.staying(update).stream().filter(other -> !other.equals(node)).count();
+    if (!request.getCancel() && staying < replicas) {
+      throw INVALID_ARGUMENT.because(
+          "without '%s' there would be %s nodes for %s replicas; add a node first"
+              .formatted(node.getName(), staying, replicas));
+    }
+    Roster.put(update, node.toBuilder().setRetiring(!request.getCancel()));
+  }
+
+  private static Shard unchangedGroup(ClientChange change, Catalog.Update update, int id) {
+    Table<Shard> table = id == CatalogMachine.GROUP ? Table.CATALOG_GROUP : Table.SHARDS;
+    change.requireUnchanged(update, table, Integer.toString(id));
+    return Groups.require(update, id);
+  }
+
+  private static void split(ClientChange change, Catalog.Update update, SplitRequest request) {
+    Shard shard = unchangedGroup(change, update, request.getShard());
+    long at = request.getAt() == 0 ? SplitPoints.middle(shard) : request.getAt();
+    if (at <= shard.getFrom() || at >= shard.getTo()) {
+      throw INVALID_ARGUMENT.because(
+          "position %s does not lie inside %s".formatted(at, Groups.name(shard.getId())));
+    }
+    Changes.split(update, at);
+  }
+
+  private static void move(ClientChange change, Catalog.Update update, MoveRequest request) {
+    Shard group = unchangedGroup(change, update, request.getShard());
+    NodeRow from = Roster.find(update, request.getFrom());
+    Member leaving =
+        group.getMembersList().stream()
+            .filter(member -> member.getNode().equals(from.getAddress()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    NOT_FOUND.because(
+                        "'%s' has no replica of %s"
+                            .formatted(from.getName(), Groups.name(group.getId()))));
+    List<NodeRow> targets =
+        request.getTo().isEmpty()
+            ? Roster.staying(update)
+            : List.of(Roster.find(update, request.getTo()));
+    Spread spread = Spread.of(Roster.staying(update), group.getMembersCount());
+    List<NodeRow> others = Roster.nodesOf(update, group, leaving);
+    NodeRow to =
+        targets.stream()
+            .filter(node -> !node.equals(from) && !node.getAbsent() && !node.getRetiring())
+            .filter(node -> spread.allows(node, others))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    INVALID_ARGUMENT.because(
+                        "the target must be a node in service that does not share a host or zone"
+                            + " with another replica"));
+    Changes.beginMove(update, group.getId(), leaving, to.getAddress());
+  }
+}

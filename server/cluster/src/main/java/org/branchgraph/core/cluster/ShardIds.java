@@ -1,0 +1,57 @@
+package org.branchgraph.core.cluster;
+
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.store.KeyRange;
+
+/**
+ * Deals out the ids of new shards. An id is never used twice, so nothing that a node remembers of a
+ * dropped shard can be taken for a new one. Only its low bits, which mark the shard's stamps, are
+ * used again once no shard has them.
+ */
+public final class ShardIds {
+  /** More splits than a catalog's survivor is likely to have missed. */
+  private static final int SKIPPED_MIN = 1000;
+
+  private static final int SKIPPED_MAX = 100_000;
+
+  private final BitSet issuers = new BitSet();
+  private final long end;
+  private int last;
+
+  public ShardIds(CatalogView view) {
+    last = (int) Figure.LAST_SHARD_ID.in(view);
+    end = Math.min((long) last + Stamps.ISSUERS, KeyRange.NODE_GROUP);
+    // A stamp that is read from a clock has these bits clear.
+    issuers.set(0);
+    view.shards().forEach(shard -> issuers.set(Stamps.issuerOf(shard.getId())));
+    view.rows(Changes.TABLE, "")
+        .values()
+        .forEach(change -> issuers.set(Stamps.issuerOf(change.getChild())));
+  }
+
+  /** Passes over those that the lost members, or a revival that was missed, may have dealt out. */
+  public static void skipLost(Catalog.Update update, RandomGenerator random) {
+    int skipped = random.nextInt(SKIPPED_MIN, SKIPPED_MAX);
+    Figure.LAST_SHARD_ID.set(update, Figure.LAST_SHARD_ID.in(update) + skipped);
+  }
+
+  /** 0 if the cluster has as many shards as it can have. */
+  int next() {
+    return next(any -> true);
+  }
+
+  public int next(IntPredicate wanted) {
+    while (last + 1 < end) {
+      if (!issuers.get(Stamps.issuerOf(++last)) && wanted.test(last)) {
+        return last;
+      }
+    }
+    return 0;
+  }
+}

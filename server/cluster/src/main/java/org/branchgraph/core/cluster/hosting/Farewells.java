@@ -1,0 +1,45 @@
+package org.branchgraph.core.cluster.hosting;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/** Has removed replicas greet their former peers until all have answered. On the control lane. */
+final class Farewells {
+  private final Lane lane;
+  private final IntFunction<Site> sites;
+  private final Runnable onNews;
+  private final Map<Integer, Promise<List<Member>>> latest = new HashMap<>();
+  private final Map<Integer, List<Member>> silent = new HashMap<>();
+
+  Farewells(Lane lane, IntFunction<Site> sites, Runnable onNews) {
+    this.lane = lane;
+    this.sites = sites;
+    this.onNews = onNews;
+  }
+
+  /** Null until the first farewell has ended. Does not wait, as that would hold up all replicas. */
+  @Nullable List<Member> silentVoters(int group) {
+    Promise<List<Member>> farewell = latest.get(group);
+    if (farewell != null && farewell.isDone()) {
+      silent.put(group, farewell.await());
+    }
+    if (farewell == null || (farewell.isDone() && !farewell.await().isEmpty())) {
+      Site site = sites.apply(group);
+      Promise<List<Member>> next = lane.on(site.lane(), () -> site.log(group).takeLeave().await());
+      latest.put(group, next);
+      next.onDone(unused -> onNews.run());
+    }
+    return silent.get(group);
+  }
+
+  void forget(int group) {
+    latest.remove(group);
+    silent.remove(group);
+  }
+}

@@ -1,0 +1,321 @@
+package org.branchgraph.core.cluster.hosting;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import com.google.protobuf.Empty;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.Change;
+import org.branchgraph.core.cluster.Changes;
+import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.Tenancy;
+import org.branchgraph.core.cluster.Willingness;
+import org.branchgraph.core.cluster.recovery.Relisting;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Split;
+import org.branchgraph.core.shard.Upkeep;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the groups that a site leads match the catalog: it carries out their changes, and hands
+ * leadership to the preferred member. Every step may be repeated, also by a later leader.
+ */
+public final class Mover {
+  /** Fails unless the node is serving, and is not about to stop. */
+  public static final Method<Empty, Willingness> WILL_LEAD =
+      new Method<>("cluster.will-lead", Empty.parser(), Willingness.parser());
+
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+  private static final long PERIOD_MILLIS = 500;
+  private static final long ALL_PERIOD_MILLIS = 10_000;
+  private static final long STEP_MILLIS = 5000;
+  private static final long ASK_MILLIS = 500;
+  private static final long FLUSH_MILLIS = 1000;
+
+  /** How long a stand-in waits before it gives way, so that a flapping node is left alone. */
+  private static final long SETTLE_MILLIS = 3000;
+
+  private final Site site;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final IntFunction<Promise<Tenancy>> tenancies;
+
+  /** The change that each group had, if any, when its present step began. */
+  private final Map<Integer, Optional<Change>> stepsUnder = new HashMap<>();
+
+  private final Map<Integer, Deadline> handOverAt = new HashMap<>();
+
+  /** Led here as the catalog wants, when that was last looked at. */
+  private final Set<Integer> inOrder = new HashSet<>();
+
+  private boolean draining;
+
+  public Mover(
+      Site site, CatalogService service, Clock clock, IntFunction<Promise<Tenancy>> tenancies) {
+    this.tenancies = tenancies;
+    this.clock = clock;
+    this.site = site;
+    lane = site.lane();
+    catalog = service.on(lane);
+    service.watch(
+        List.of(Changes.TABLE, Table.SHARDS, Table.CATALOG_GROUP),
+        () -> lane.execute(this::inspectAll));
+  }
+
+  public Lane lane() {
+    return lane;
+  }
+
+  public void start() {
+    lane.execute(() -> lane.every(PERIOD_MILLIS, this::inspect));
+    lane.execute(() -> lane.every(ALL_PERIOD_MILLIS, this::inspectAll));
+  }
+
+  /** Returns once this site leads nothing that another node could lead. */
+  public Done drain(long millis) {
+    draining = true;
+    inOrder.clear();
+    Deadline deadline = lane.deadline(millis);
+    List<Promise<Done>> handOvers =
+        site.led().stream().map(group -> lane.start(() -> stepDown(group, deadline))).toList();
+    handOvers.forEach(Promise::settle);
+    return DONE;
+  }
+
+  /** Waits for a successor to catch up, unless the whole group is stopping. */
+  private void stepDown(int group, Deadline deadline) {
+    List<Member> members = site.log(group).members();
+    for (int tries = 0; site.led().contains(group); tries++) {
+      Failure failure = lane.start(() -> handOver(group, members)).settle();
+      if (failure == null || members.stream().allMatch(member -> willingness(member) == null)) {
+        return;
+      }
+      deadline.backOff(tries, failure);
+    }
+  }
+
+  private void inspectAll() {
+    inOrder.clear();
+    inspect();
+  }
+
+  private void inspect() {
+    List<Integer> led = site.led();
+    handOverAt.keySet().retainAll(led);
+    inOrder.retainAll(led);
+    for (int group : led) {
+      Optional<Change> begunUnder = stepsUnder.get(group);
+      if (begunUnder != null && !begunUnder.equals(changeOf(group))) {
+        // A joiner that answers and never catches up would hold up every later change.
+        site.log(group).giveUpAdding();
+      } else if (begunUnder == null && !inOrder.contains(group)) {
+        stepsUnder.put(group, changeOf(group));
+        lane.start(() -> tend(group)).onDone(unused -> stepsUnder.remove(group));
+      }
+    }
+  }
+
+  private Optional<Change> changeOf(int group) {
+    return Optional.ofNullable(Changes.of(catalog.view(), group));
+  }
+
+  private void tend(int id) {
+    while (site.led().contains(id)) {
+      Shard group = Groups.get(catalog.view(), id);
+      Change change = Changes.of(catalog.view(), id);
+      stepsUnder.put(id, Optional.ofNullable(change));
+      if (group == null) {
+        return;
+      } else if (draining) {
+        handOver(id, group.getMembersList());
+        return;
+      } else if (group.getUnconfirmed()) {
+        confirm(group);
+      } else if (stray(id) != null) {
+        removeStray(id);
+      } else if (change != null) {
+        carryOut(group, change);
+      } else if (missing(id) != null) {
+        readmit(id);
+      } else {
+        yieldToPreferred(group);
+        return;
+      }
+    }
+  }
+
+  private void confirm(Shard group) {
+    Tenancy own = tenancies.apply(group.getId()).await();
+    ReplicatedLog log = site.log(group.getId());
+    log.confirmLead().await();
+    List<Member> voters = log.members();
+    List<Member> lagging = log.lagging();
+    catalog.change(
+        lane.deadline(STEP_MILLIS),
+        update -> Relisting.confirm(update, group, own, voters, lagging, clock.now()));
+  }
+
+  /** A voter that the catalog does not list: one whose joining was cancelled too late. */
+  private @Nullable Member stray(int id) {
+    CatalogView view = catalog.view();
+    List<Member> listed = Changes.running(Groups.require(view, id), Changes.of(view, id));
+    return site.log(id).members().stream()
+        .filter(member -> !listed.contains(member))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void removeStray(int id) {
+    Member suspect = stray(id);
+    catalog.refresh(lane.deadline(STEP_MILLIS));
+    if (suspect != null && Objects.equals(suspect, stray(id))) {
+      remove(Groups.require(catalog.view(), id), suspect);
+    }
+  }
+
+  /** A listed member that is no voter: it was down, and made way for a joiner that was given up. */
+  private @Nullable Member missing(int id) {
+    CatalogView view = catalog.view();
+    List<Member> voters = site.log(id).members();
+    return Groups.require(view, id).getMembersList().stream()
+        .filter(member -> !voters.contains(member) && !Roster.isLost(view, member))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void readmit(int id) {
+    catalog.refresh(lane.deadline(STEP_MILLIS));
+    Member member = missing(id);
+    if (member != null && Changes.of(catalog.view(), id) == null) {
+      site.log(id).add(member).await();
+    }
+  }
+
+  private void carryOut(Shard group, Change change) {
+    if (change.getChild() != 0) {
+      split(group, change);
+    } else if (change.hasJoining() && change.hasLeaving()) {
+      site.log(group.getId()).addInPlaceOf(change.getJoining(), change.getLeaving()).await();
+    } else if (change.hasJoining()) {
+      site.log(group.getId()).add(change.getJoining()).await();
+    } else {
+      remove(group, change.getLeaving());
+    }
+    catalog.change(
+        lane.deadline(STEP_MILLIS), update -> Changes.advance(update, change, clock.now()));
+  }
+
+  private void split(Shard group, Change change) {
+    flushAhead(group);
+    // The child cannot be reached until the catalog has its row, so make sure that it is up.
+    Deadline deadline = lane.deadline(STEP_MILLIS);
+    catalog.refresh(deadline);
+    Split.Builder split = Split.newBuilder().setChild(Changes.childOf(group, change));
+    Upkeep upkeep = Upkeep.newBuilder().setSplit(split).build();
+    site.rpc().call(site.rpc().self(), group.getId(), ShardCalls.UPKEEP, upkeep, deadline).await();
+    LOG.info("Split shard {} off shard {}", change.getChild(), group.getId());
+  }
+
+  /** A child serves nothing until its members have flushed, so leave them little to flush. */
+  private void flushAhead(Shard group) {
+    Deadline deadline = lane.deadline(FLUSH_MILLIS);
+    Empty empty = Empty.getDefaultInstance();
+    group.getMembersList().stream()
+        .map(
+            each ->
+                site.rpc()
+                    .call(each.getNode(), Exchange.CONTROL_SLOT, Hosting.FLUSH, empty, deadline))
+        .toList()
+        .forEach(Promise::settle);
+  }
+
+  /** A leader that must go leaves its removal to its successor. */
+  private void remove(Shard group, Member leaving) {
+    ReplicatedLog log = site.log(group.getId());
+    boolean replacedHere = group.getMembersList().stream().anyMatch(this::isHere);
+    if (isHere(leaving) && !replacedHere && !log.lagging().contains(leaving)) {
+      handOver(group.getId(), group.getMembersList());
+      throw WRONG_REPLICA.because("the next leader goes on");
+    }
+    log.remove(leaving).await();
+  }
+
+  private void yieldToPreferred(Shard group) {
+    int id = group.getId();
+    Member preferred = group.getMembers(0);
+    if (isHere(preferred)) {
+      // Should the steward choose another, there is no reason to wait.
+      handOverAt.put(id, lane.deadline(0));
+      inOrder.add(id);
+    } else if (site.log(id).lagging().contains(preferred)) {
+      handOverAt.remove(id);
+    } else if (handOverAt.computeIfAbsent(id, unused -> lane.deadline(SETTLE_MILLIS)).passed()) {
+      handOverAt.remove(id);
+      Willingness answer = willingness(preferred);
+      if (answer != null && !answer.getWarming()) {
+        site.handOver(id, preferred);
+      }
+    }
+  }
+
+  /** To the first other candidate that is caught up and willing, and if possible warm. */
+  private void handOver(int group, List<Member> candidates) {
+    ReplicatedLog log = site.log(group);
+    List<Member> others = candidates.stream().filter(member -> !isHere(member)).toList();
+    Member successor = null;
+    for (Member member : others) {
+      Willingness answer = log.lagging().contains(member) ? null : willingness(member);
+      if (answer != null) {
+        successor = member;
+        if (!answer.getWarming()) {
+          break;
+        }
+      }
+    }
+    if (successor != null) {
+      site.handOver(group, successor);
+    } else if (!others.isEmpty()) {
+      throw UNAVAILABLE.because("no other member can lead " + Groups.name(group));
+    }
+  }
+
+  /** Null if the member will not lead. */
+  private @Nullable Willingness willingness(Member member) {
+    Empty empty = Empty.getDefaultInstance();
+    Deadline deadline = lane.deadline(ASK_MILLIS);
+    Promise<Willingness> answer =
+        site.rpc().call(member.getNode(), Exchange.CONTROL_SLOT, WILL_LEAD, empty, deadline);
+    return answer.settle() == null ? answer.await() : null;
+  }
+
+  private boolean isHere(Member member) {
+    return member.getNode().equals(site.rpc().self());
+  }
+}

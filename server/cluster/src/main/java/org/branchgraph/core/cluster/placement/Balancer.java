@@ -1,0 +1,164 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.log.Member;
+
+/**
+ * The changes that can wait: it brings each shard's replicas together in one copyset, and evens out
+ * the number and the size of replicas, and the number of leaders. It never touches a shard of forks
+ * at work for the sake of evenness, since that would undo their packing.
+ */
+final class Balancer {
+  private static final int COPYSETS_PER_ROUND = 32;
+
+  /** A move must leave the giver at least this share of the shard above where the receiver was. */
+  private static final double MARGIN = 1.5;
+
+  /** Data grows and shrinks, so a smaller difference is not worth a copy. */
+  private static final double DIFFERENCE_MIN = 0.1;
+
+  /** A lane is given nothing that would leave it busier than this. */
+  private static final double BUSY_MAX = 0.5;
+
+  private final Plan plan;
+
+  private Balancer(Plan plan) {
+    this.plan = plan;
+  }
+
+  static void plan(Census census, Plan plan, boolean strained) {
+    Balancer balancer = new Balancer(plan);
+    if (plan.isBusy()) {
+      census.groups().forEach(balancer::keepStandIn);
+    }
+    if (!plan.isRepairing() && !plan.awaitsWarming()) {
+      census.groups().forEach(balancer::bringHome);
+      if (!strained) {
+        balancer.evenCopysets();
+        plan.working().forEach(balancer::evenReplicas);
+        plan.working().forEach(balancer::evenLeaders);
+      }
+    }
+  }
+
+  /**
+   * A node that has been away would take all its shards back at once, and be sent their clients
+   * meanwhile. Without that claim, it is given work as any light node is: when it is fit for it.
+   */
+  private void keepStandIn(Census.Group group) {
+    Member leader = group.leader();
+    if (plan.isFree(group)
+        && !plan.seat(group.row.getMembers(0)).ready
+        && leader != null
+        && group.row.getMembersList().indexOf(leader) > 0
+        && plan.seat(leader).working) {
+      plan.prefer(group, leader);
+    }
+  }
+
+  private void bringHome(Census.Group group) {
+    Copyset home = plan.home(group);
+    if (home == null || !plan.isFree(group) || !group.isWhole()) {
+      return;
+    }
+    for (Member member : group.row.getMembersList()) {
+      if (!plan.isAtHome(group, plan.seat(member))) {
+        List<Seat> fit =
+            home.seats.stream().filter(seat -> seat.hasDiskFor(group.bytes())).toList();
+        Seat to = plan.target(group, member, false, fit);
+        if (to != null) {
+          plan.move(group, member, to, "to keep the shard in one copyset");
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean isMovable(Census.Group group) {
+    return group.id() != CatalogMachine.GROUP
+        && plan.isFree(group)
+        && group.isWhole()
+        && !group.isPacked()
+        && group.row.getMembersList().stream()
+            .allMatch(each -> plan.isAtHome(group, plan.seat(each)));
+  }
+
+  private static boolean isWorthMoving(double from, double to, double weight) {
+    return from - to > Math.max(MARGIN * weight, DIFFERENCE_MIN * from);
+  }
+
+  /** Whether the node has the time for what the group's leader does for it. */
+  private boolean hasTime(Seat to, Census.Group group) {
+    LaneLoads leader = plan.sender(group).lanes;
+    double share = group.isIdle() ? 0 : leader.leading(group) + leader.following(group);
+    return to.lanes.busy(group) + share < BUSY_MAX;
+  }
+
+  /** Pairs the heaviest sets with the lightest. */
+  private void evenCopysets() {
+    List<Copyset> sets =
+        plan.copysets().stream().sorted(Comparator.comparingDouble(Copyset::weight)).toList();
+    Iterator<Copyset> light =
+        sets.stream().filter(set -> set.canTake(0)).limit(COPYSETS_PER_ROUND).toList().iterator();
+    Copyset to = light.hasNext() ? light.next() : null;
+    for (Copyset from : sets.reversed()) {
+      while (to != null && shed(from, to)) {
+        to = light.hasNext() ? light.next() : null;
+      }
+    }
+  }
+
+  private boolean shed(Copyset from, Copyset to) {
+    double heavy = from.weight();
+    double light = to.weight();
+    boolean lastOpen = from.openShards().size() == 1;
+    return from.shards.stream()
+        .filter(each -> isWorthMoving(heavy, light, (from.weightOf(each) + to.weightOf(each)) / 2))
+        .filter(each -> isMovable(each) && !(lastOpen && Ranges.isOpen(each.row)))
+        .filter(
+            each ->
+                to.canTake(each.bytes()) && to.seats.stream().allMatch(seat -> hasTime(seat, each)))
+        .sorted(Comparator.comparingLong(each -> -each.bytes()))
+        .anyMatch(each -> plan.rehome(each, to, false, "to even the copysets"));
+  }
+
+  /** Within a copyset that has more nodes than a shard has replicas. */
+  private void evenReplicas(Seat from) {
+    for (Census.Group group : from.groups) {
+      Copyset home = plan.home(group);
+      if (home != null && plan.isCalm(from) && isMovable(group)) {
+        List<Seat> lighter =
+            home.seats.stream()
+                .filter(to -> to.ready && to.hasDiskFor(group.bytes()) && hasTime(to, group))
+                .filter(to -> isWorthMoving(from.weight, to.weight, plan.weight(group)))
+                .toList();
+        Seat to = plan.target(group, from.memberOf(group), false, lighter);
+        if (to != null) {
+          plan.move(group, from.memberOf(group), to, "to even the nodes");
+          return;
+        }
+      }
+    }
+  }
+
+  private void evenLeaders(Seat from) {
+    for (Census.Group group : from.groups) {
+      if (from.isPreferredBy(group) && plan.isCalm(from) && isMovable(group)) {
+        Optional<Seat> to =
+            plan.successors(group)
+                .filter(seat -> plan.isCalm(seat) && hasTime(seat, group))
+                .filter(seat -> from.leaders > seat.leaders + 1)
+                .min(Comparator.comparingInt(seat -> seat.leaders));
+        if (to.isPresent()) {
+          plan.prefer(group, to.get().memberOf(group));
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.List;
+import java.util.Objects;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.Resumption;
+import org.branchgraph.core.catalog.Resumptions;
+import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.ReplicaReport;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+
+/** Keeps the catalog's {@link Resumptions} up to date. */
+final class Eras {
+  private final Lane lane;
+  private final Clock clock;
+  private final Survey survey;
+
+  /** From nodes behind a broken link. It is used a round later, so that no round waits for it. */
+  private Promise<List<NodeReport>> hearsay = Promise.of(List.of());
+
+  Eras(Lane lane, Clock clock, Survey survey) {
+    this.lane = lane;
+    this.clock = clock;
+    this.survey = survey;
+  }
+
+  void plan(Census direct, Plan plan) {
+    Census census = hearsay.isDone() ? direct.with(hearsay.await()) : direct;
+    Resumption last = Resumptions.last(census.view);
+    long era = clock.era();
+    Resumption known = last != null && last.getEra() == era ? last : null;
+    Resumption.Builder next = Resumption.newBuilder().setEra(era);
+    next.setStart(known == null ? 0 : known.getStart());
+    for (Census.Group group : census.groups()) {
+      ReplicaReport report = group.leading();
+      if (group.id() == CatalogMachine.GROUP
+          || (known != null && !known.getAwaitedList().contains(group.id()))) {
+        continue;
+      }
+      // A leader of an earlier release does not say, and must not hold up reads.
+      boolean entered = group.leader() != null && (!report.hasEra() || report.getEra() == era);
+      if (entered && report.getEraStart() <= clock.now()) {
+        next.setStart(Math.max(next.getStart(), report.getEraStart()));
+      } else {
+        next.addAwaited(group.id());
+      }
+    }
+    if (hearsay.isDone()) {
+      hearsay =
+          next.getAwaitedCount() == 0
+              ? Promise.of(List.of())
+              : lane.spawn(() -> survey.hearsay(direct));
+    }
+    Resumption resumption = next.build();
+    // The first record waits for all, since a new cluster has nothing from an earlier era.
+    if (era != 0 && (last == null ? next.getAwaitedCount() == 0 : !resumption.equals(last))) {
+      plan.note(
+          "%s shards have yet to enter the clock's era".formatted(next.getAwaitedCount()),
+          view -> Objects.equals(Resumptions.last(view), last),
+          update -> Resumptions.record(update, resumption));
+    }
+  }
+}

@@ -1,0 +1,372 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.Change;
+import org.branchgraph.core.cluster.Changes;
+import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.ShardIds;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One round's decisions, at most one for a group, and what each node will carry after them. */
+public final class Plan {
+  private static final Logger LOG = LoggerFactory.getLogger(Plan.class);
+  private static final int WARMING_ONE_IN = 6;
+
+  /** It is taken only if what it was planned on still holds. */
+  private record Step(
+      String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {}
+
+  private final Census census;
+  private final Set<String> lulled;
+  private final Set<String> stirred = new HashSet<>();
+  private final boolean busy;
+  private final List<NodeRow> staying;
+  private final Map<String, Seat> seats = new LinkedHashMap<>();
+  private final List<Copyset> copysets = new ArrayList<>();
+  private final Map<Integer, Copyset> homes = new HashMap<>();
+  private final Map<Integer, Spread> spreads = new HashMap<>();
+  private final Set<Integer> decided = new HashSet<>();
+  private final List<Step> steps = new ArrayList<>();
+  private final ShardIds shardIds;
+
+  public Plan(Census census, Set<String> lulled, Set<String> returning) {
+    this.census = census;
+    this.lulled = lulled;
+    busy = census.isBusy();
+    shardIds = new ShardIds(census.view);
+    staying = Roster.staying(census.view);
+    for (NodeRow node : census.nodes()) {
+      String address = node.getAddress();
+      seats.put(address, new Seat(node, census, busy && returning.contains(address)));
+    }
+    formCopysets();
+    for (Census.Group group : census.groups()) {
+      for (Member member : group.row.getMembersList()) {
+        seat(member).groups.add(group);
+        carry(seat(member), group, member, 1);
+      }
+      group.row.getMembersList().stream()
+          .map(this::seat)
+          .filter(seat -> seat.copyset != null)
+          .findFirst()
+          .ifPresent(seat -> settle(group, seat));
+      Change change = group.change;
+      if (change != null && change.hasJoining()) {
+        noteCopy(
+            group, change.hasLeaving() ? change.getLeaving() : null, seat(change.getJoining()));
+      }
+    }
+  }
+
+  private void formCopysets() {
+    List<List<NodeRow>> sets = Copysets.of(census.view);
+    for (List<NodeRow> set : sets) {
+      Copyset copyset = new Copyset(set.stream().map(this::seat).toList(), census.rules);
+      copyset.seats.forEach(seat -> seat.copyset = copyset);
+      copysets.add(copyset);
+    }
+    if (!Copysets.areRecorded(census.view, sets)) {
+      steps.add(
+          new Step(
+              "Grouping the nodes in %s copysets".formatted(sets.size()),
+              view -> true,
+              update -> Copysets.record(update, sets)));
+    }
+  }
+
+  /** Makes the node's copyset the shard's home. The catalog has none: it is better spread wide. */
+  private void settle(Census.Group group, Seat seat) {
+    if (group.id() != CatalogMachine.GROUP && seat.copyset != null) {
+      Copyset former = homes.put(group.id(), seat.copyset);
+      if (former != null) {
+        former.shards.remove(group);
+      }
+      seat.copyset.shards.add(group);
+    }
+  }
+
+  List<Copyset> copysets() {
+    return copysets;
+  }
+
+  /**
+   * The copyset that the shard belongs in: its preferred leader's. So to move a shard to another
+   * set is to move that replica, and the others follow.
+   */
+  @Nullable Copyset home(Census.Group group) {
+    return homes.get(group.id());
+  }
+
+  boolean isAtHome(Census.Group group, Seat seat) {
+    return home(group) == null || Objects.equals(home(group), seat.copyset);
+  }
+
+  private Seat seat(NodeRow node) {
+    return Invariants.present(seats.get(node.getAddress()), "a seat");
+  }
+
+  Seat seat(Member member) {
+    return Invariants.present(seats.get(member.getNode()), "the node of a member");
+  }
+
+  List<Seat> working() {
+    return seats.values().stream().filter(seat -> seat.working).toList();
+  }
+
+  /** Whether replicas are on their way off nodes that cannot keep them. */
+  boolean isRepairing() {
+    return seats.values().stream().anyMatch(seat -> seat.leaving > 0 && !seat.available);
+  }
+
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Whether so many nodes are about to be ready that the first few should not be given it all. */
+  boolean awaitsWarming() {
+    long warming =
+        seats.values().stream()
+            .filter(seat -> seat.available && !seat.ready && !seat.node.getSlow())
+            .count();
+    return warming * WARMING_ONE_IN > seats.size();
+  }
+
+  /** Whether the node may take part in a change that could wait. */
+  boolean isCalm(Seat seat) {
+    String node = seat.node.getAddress();
+    return !busy || !(lulled.contains(node) || stirred.contains(node));
+  }
+
+  /** The nodes that take part in a change, under way or planned. */
+  Set<String> stirred() {
+    return stirred;
+  }
+
+  private void stir(Seat... involved) {
+    Stream.of(involved).forEach(seat -> stirred.add(seat.node.getAddress()));
+  }
+
+  /** How many nodes are not being retired. */
+  int size() {
+    return staying.size();
+  }
+
+  double weight(Census.Group group) {
+    return Seat.weightOf(group, census.rules);
+  }
+
+  /** Whether the group has a leader to carry out a change, and none yet to carry out. */
+  boolean isFree(Census.Group group) {
+    return group.leader() != null && group.change == null && !decided.contains(group.id());
+  }
+
+  /** Whether the node may hold a replica of the group, in place of this member if one is given. */
+  Predicate<Seat> suits(Census.Group group, @Nullable Member leaving) {
+    List<NodeRow> others = Roster.nodesOf(census.view, group.row, leaving);
+    Spread spread = spreads.computeIfAbsent(others.size() + 1, size -> Spread.of(staying, size));
+    return seat ->
+        spread.allows(seat.node, others) && !census.lacksRoom(seat.node.getAddress(), group);
+  }
+
+  /** A node for a replica that must have one: in the shard's copyset, if any there will do. */
+  public @Nullable Seat target(Census.Group group, @Nullable Member leaving, boolean urgent) {
+    List<Seat> fit =
+        seats.values().stream()
+            .filter(seat -> seat.available && isAtHome(group, seat))
+            .filter(seat -> seat.hasDiskFor(group.bytes()) && !seat.groups.contains(group))
+            .filter(suits(group, leaving))
+            .toList();
+    return target(group, leaving, urgent, fit.isEmpty() ? seats.values() : fit);
+  }
+
+  /**
+   * The lightest of these nodes that can take the member's place now, if the leader can send a
+   * copy. Those that are short of disk, or warming up, come last.
+   */
+  @Nullable Seat target(
+      Census.Group group, @Nullable Member leaving, boolean urgent, Collection<Seat> among) {
+    if (!sender(group).canSend() || !(urgent || isCalm(sender(group)))) {
+      return null;
+    }
+    return among.stream()
+        .filter(seat -> seat.canReceive() && (leaving == null || !seat.equals(seat(leaving))))
+        .filter(seat -> urgent || isCalm(seat))
+        .filter(suits(group, leaving))
+        .min(
+            Comparator.<Seat, Boolean>comparing(seat -> !seat.hasDiskFor(group.bytes()))
+                .thenComparing(seat -> !seat.ready)
+                .thenComparingDouble(seat -> seat.weight))
+        .orElse(null);
+  }
+
+  /** Begins to move the shard to another copyset, if that can be done now. */
+  boolean rehome(Census.Group group, Copyset to, boolean urgent, String reason) {
+    Member first = group.row.getMembers(0);
+    Seat seat = target(group, first, urgent, to.seats);
+    if (seat != null) {
+      move(group, first, seat, reason);
+    }
+    return seat != null;
+  }
+
+  Seat sender(Census.Group group) {
+    Member leader = group.leader();
+    return seat(leader == null ? group.row.getMembers(0) : leader);
+  }
+
+  void move(Census.Group group, @Nullable Member leaving, Seat to, String reason) {
+    noteCopy(group, leaving, to);
+    to.rowChanged = true;
+    String from = leaving == null ? "" : " from " + seat(leaving).node.getName();
+    decide(
+        group,
+        "Copying %s%s to %s: %s"
+            .formatted(Groups.name(group.id()), from, to.node.getName(), reason),
+        update -> Changes.beginMove(update, group.id(), leaving, to.node.getAddress()));
+  }
+
+  private void noteCopy(Census.Group group, @Nullable Member leaving, Seat to) {
+    stir(sender(group), to);
+    sender(group).sending++;
+    to.receiving++;
+    carry(to, group, leaving, 1);
+    if (leaving != null) {
+      seat(leaving).leaving++;
+      carry(seat(leaving), group, leaving, -1);
+      LaneLoads from = seat(leaving).lanes;
+      boolean leads = group.row.getMembers(0).equals(leaving);
+      shift(group, from, to.lanes, from.following(group) + (leads ? from.leading(group) : 0));
+      if (leads) {
+        settle(group, to);
+      }
+    }
+  }
+
+  private static void shift(Census.Group group, LaneLoads from, LaneLoads to, double share) {
+    from.add(group.id(), -share);
+    to.add(group.id(), share);
+  }
+
+  /** Adds the member's part to the seat, or with a count of -1 takes it off. */
+  private void carry(Seat seat, Census.Group group, @Nullable Member member, int count) {
+    seat.weight += count * weight(group);
+    seat.bytes += count * group.bytes();
+    seat.leaders += Objects.equals(group.row.getMembers(0), member) ? count : 0;
+  }
+
+  void prefer(Census.Group group, Member leader) {
+    Seat former = seat(group.row.getMembers(0));
+    shift(group, former.lanes, seat(leader).lanes, former.lanes.leading(group));
+    former.leaders--;
+    stir(former, seat(leader));
+    seat(leader).leaders++;
+    decide(
+        group,
+        "Asking %s to lead %s".formatted(seat(leader).node.getName(), Groups.name(group.id())),
+        update -> Groups.put(update, Groups.preferring(group.row, leader)));
+  }
+
+  /** The nodes that could lead the group now, without changing its home. */
+  Stream<Seat> successors(Census.Group group) {
+    List<Member> behind = group.behind();
+    return group.row.getMembersList().stream()
+        .filter(member -> !behind.contains(member))
+        .map(this::seat)
+        .filter(seat -> seat.ready && isAtHome(group, seat));
+  }
+
+  /**
+   * The node leads the new shard from its birth, on its idlest lane. Does nothing if the position
+   * is not inside the shard: its report may be older than its row.
+   */
+  void split(Census.Group group, long position, Seat to, String reason) {
+    boolean inside = position > group.row.getFrom() && position < group.row.getTo();
+    int lane = to.lanes.idlest();
+    int child = inside ? shardIds.next(id -> group.isIdle() || to.lanes.laneOf(id) == lane) : 0;
+    if (child != 0) {
+      Member leader = to.memberOf(group);
+      stir(sender(group), to);
+      double half = sender(group).lanes.leading(group) / 2;
+      sender(group).lanes.add(group.id(), -half);
+      to.lanes.add(child, half);
+      decide(
+          group,
+          "Splitting shard " + group.id() + ": " + reason,
+          update -> Changes.beginSplit(update, group.id(), position, child, leader));
+    }
+  }
+
+  void setAbsent(NodeRow node, boolean absent) {
+    rewrite(
+        node,
+        (absent ? "Going on without node " : "Welcoming back node ") + node.getName(),
+        node.toBuilder().setAbsent(absent));
+  }
+
+  void setSlow(NodeRow node, boolean slow) {
+    rewrite(
+        node,
+        "Node " + node.getName() + (slow ? " answers late" : " answers in time again"),
+        node.toBuilder().setSlow(slow));
+  }
+
+  /** A step that concerns no group. */
+  void note(String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {
+    steps.add(new Step(description, holds, action));
+  }
+
+  private void rewrite(NodeRow node, String description, NodeRow.Builder next) {
+    seat(node).rowChanged = true;
+    steps.add(
+        new Step(
+            description,
+            view -> node.equals(Roster.row(view, node.getAddress())),
+            update -> Roster.put(update, next)));
+  }
+
+  void decide(Census.Group group, String description, Consumer<Catalog.Update> action) {
+    decided.add(group.id());
+    steps.add(
+        new Step(
+            description,
+            view ->
+                Objects.equals(group.row, Groups.get(view, group.id()))
+                    && Objects.equals(group.change, Changes.of(view, group.id())),
+            action));
+  }
+
+  void record(Catalog catalog, Deadline deadline) {
+    if (!steps.isEmpty()) {
+      catalog.update(deadline, this::take).forEach(step -> LOG.info("{}", step.description()));
+    }
+  }
+
+  private List<Step> take(Catalog.Update update) {
+    List<Step> taken = steps.stream().filter(step -> step.holds().test(update)).toList();
+    taken.forEach(step -> step.action().accept(update));
+    return taken;
+  }
+}

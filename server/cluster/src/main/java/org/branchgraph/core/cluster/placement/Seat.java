@@ -1,0 +1,98 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.ReplicaReport;
+import org.branchgraph.core.cluster.Rules;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.log.Member;
+import org.jspecify.annotations.Nullable;
+
+/** What one node carries once the changes begun are done. */
+public final class Seat {
+  /** The weight of a shard that is large enough to split, where an empty one weighs 1. */
+  private static final double FULL_SHARD = 10;
+
+  /** The most copies that a node sends, and the most that it receives, at a time. */
+  private static final int COPIES_MAX = 2;
+
+  /** Beyond this share of its disk, a node is given nothing that another could take. */
+  private static final double DISK_CROWDED = 0.7;
+
+  public final NodeRow node;
+
+  /** It answers, and means to stay. */
+  final boolean available;
+
+  /** It is available, and not warming up. */
+  final boolean working;
+
+  /** It is working, has been there for a while and is not slow, so it may be given more. */
+  final boolean ready;
+
+  final List<Census.Group> groups = new ArrayList<>();
+  final LaneLoads lanes;
+
+  /** What it holds and what is free, together. */
+  private final double diskBytes;
+
+  /** Null if it is absent or retiring. */
+  @Nullable Copyset copyset;
+
+  /** Its replicas, by their number and their size. Their load does not count. */
+  double weight;
+
+  long bytes;
+  int leaders;
+  int sending;
+  int receiving;
+  int leaving;
+
+  /** The plan changes its row, which one update can do only once. */
+  boolean rowChanged;
+
+  Seat(NodeRow node, Census census, boolean returning) {
+    this.node = node;
+    NodeReport report = census.report(node.getAddress());
+    NodeReport said = report == null ? NodeReport.getDefaultInstance() : report;
+    available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
+    working = available && !said.getWarming();
+    ready = working && !returning && !node.getSlow();
+    lanes = new LaneLoads(said, census.groupsOn(node));
+    double held = said.getReplicasList().stream().mapToDouble(ReplicaReport::getBytes).sum();
+    diskBytes = Math.max(1, held + said.getDiskUse().getFreeBytes());
+  }
+
+  static double weightOf(Census.Group group, Rules rules) {
+    return 1 + FULL_SHARD * group.bytes() / rules.getSplitBytes();
+  }
+
+  double diskShare() {
+    return bytes / diskBytes;
+  }
+
+  boolean hasDiskFor(long more) {
+    return bytes + more <= DISK_CROWDED * diskBytes;
+  }
+
+  boolean isPreferredBy(Census.Group group) {
+    return group.row.getMembers(0).getNode().equals(node.getAddress());
+  }
+
+  Member memberOf(Census.Group group) {
+    return group.row.getMembersList().stream()
+        .filter(member -> member.getNode().equals(node.getAddress()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean canSend() {
+    return sending < COPIES_MAX;
+  }
+
+  boolean canReceive() {
+    return available && receiving < COPIES_MAX && !rowChanged;
+  }
+}

@@ -1,0 +1,63 @@
+package org.branchgraph.core.cluster.placement;
+
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Lane;
+
+/**
+ * Keeps the cluster in shape. Each round it surveys the nodes, plans, and records the first step of
+ * each change in the catalog. It remembers nothing that matters, so any node can take over.
+ */
+public final class Steward {
+  private static final long PAUSE_MILLIS = 1000;
+  private static final long UPDATE_MILLIS = 5000;
+
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Survey survey;
+  private final Attendance attendance;
+  private final Relief relief;
+  private final Lulls lulls;
+  private final Stragglers stragglers;
+  private final Outages outages;
+  private final Eras eras;
+
+  public Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
+    this.lane = lane;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.survey = survey;
+    attendance = new Attendance(lane);
+    eras = new Eras(lane, clock, survey);
+    outages = new Outages(lane);
+    stragglers = new Stragglers(lane);
+    lulls = new Lulls(lane);
+    relief = new Relief(lane);
+  }
+
+  public void register(Duties duties) {
+    duties.every(PAUSE_MILLIS, this::round);
+  }
+
+  private void round() {
+    Census census = survey.census();
+    Plan plan = new Plan(census, lulls.current(), attendance.returning());
+    attendance.take(census, plan);
+    Absences.plan(census, attendance, plan, clock.now());
+    eras.plan(census, plan);
+    Repairs.plan(census, attendance, plan);
+    stragglers.plan(census, plan);
+    outages.take(census);
+    if (census.rules.getBalance() && !outages.isRecovering()) {
+      Ranges.plan(census, plan, clock.now());
+      relief.plan(census, plan);
+      Balancer.plan(census, plan, relief.isStrained());
+    }
+    lulls.begin(plan.stirred());
+    plan.record(catalog, lane.deadline(UPDATE_MILLIS));
+  }
+}

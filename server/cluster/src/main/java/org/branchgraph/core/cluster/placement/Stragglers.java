@@ -1,0 +1,90 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.Comparator;
+import java.util.OptionalLong;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+
+/**
+ * Marks the nodes whose messages keep taking much longer than their peers', and takes their
+ * leaderships away. A majority does without a slow follower, but every request waits for its
+ * leader.
+ */
+final class Stragglers {
+  /** With this much more, a node cannot answer a strong transaction in time. */
+  private static final long LATE_MILLIS = 30;
+
+  /** Where all machines are short of processors, some node is always that much behind. */
+  private static final int TIMES_USUAL = 5;
+
+  private static final long SLOW_AFTER_MILLIS = 2500;
+  private static final long RECOVERED_AFTER_MILLIS = 15_000;
+
+  private static final String EVERYONE = "";
+
+  /** Of the nodes that behave otherwise than they are marked. */
+  private final Streaks<String> changed;
+
+  private long travelMillisMin = Long.MAX_VALUE;
+
+  Stragglers(Lane lane) {
+    changed = new Streaks<>(lane);
+  }
+
+  void plan(Census census, Plan plan) {
+    changed.beginRound();
+    suspectSelf(census, plan);
+    for (Seat seat : plan.working()) {
+      String node = seat.node.getAddress();
+      boolean slow = seat.node.getSlow();
+      NodeReport report = reportOf(census, seat);
+      long usual = report.getTravelMillis() - report.getLateMillis();
+      boolean late = report.getLateMillis() > Math.max(LATE_MILLIS, TIMES_USUAL * usual);
+      if (late != slow
+          && changed.extend(node) >= (slow ? RECOVERED_AFTER_MILLIS : SLOW_AFTER_MILLIS)
+          && !seat.rowChanged) {
+        plan.setSlow(seat.node, late);
+      }
+      if (slow) {
+        seat.groups.forEach(group -> handOver(plan, seat, group));
+      }
+    }
+  }
+
+  /**
+   * If all others have become late at once, it may be the steward that is. Another one can tell.
+   */
+  private void suspectSelf(Census census, Plan plan) {
+    Census.Group catalog = Invariants.present(census.group(CatalogMachine.GROUP), "the catalog");
+    Seat self = plan.sender(catalog);
+    OptionalLong travel =
+        plan.working().stream()
+            .filter(seat -> !seat.equals(self) && !seat.node.getSlow())
+            .mapToLong(seat -> reportOf(census, seat).getTravelMillis())
+            .min();
+    if (travel.isPresent()) {
+      travelMillisMin = Math.min(travelMillisMin, travel.getAsLong());
+      if (travel.getAsLong() - travelMillisMin > LATE_MILLIS
+          && changed.extend(EVERYONE) >= SLOW_AFTER_MILLIS) {
+        travelMillisMin = Long.MAX_VALUE;
+        handOver(plan, self, catalog);
+      }
+    }
+  }
+
+  private static NodeReport reportOf(Census census, Seat seat) {
+    return Invariants.present(census.report(seat.node.getAddress()), "a working node's report");
+  }
+
+  private static void handOver(Plan plan, Seat from, Census.Group group) {
+    if (from.isPreferredBy(group) && plan.isFree(group)) {
+      plan.successors(group)
+          .filter(seat -> !seat.equals(from))
+          .min(Comparator.comparingDouble(seat -> seat.lanes.busy(group)))
+          .ifPresent(seat -> plan.prefer(group, seat.memberOf(group)));
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package org.branchgraph.core.collector;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.branchgraph.api.CollectionStatus;
+import org.branchgraph.api.GetCollectionRequest;
+import org.branchgraph.api.Pass;
+import org.branchgraph.api.RunPassRequest;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.mark.AllClear;
+import org.branchgraph.core.collector.prune.Burials;
+import org.branchgraph.core.collector.prune.Horizons;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs passes, one at a time, and raises the horizon. Every node has one, and the job falls to the
+ * leader of the first shard, which keeps it off the catalog's leader most of the time. Two at once
+ * waste work and do no harm.
+ */
+final class Coordinator {
+  static final Method<RunPassRequest, Pass> RUN =
+      new Method<>("collector.run", RunPassRequest.parser(), Pass.parser());
+  static final Method<GetCollectionRequest, CollectionStatus> STATUS =
+      new Method<>("collector.status", GetCollectionRequest.parser(), CollectionStatus.parser());
+
+  /** A request is answered after this long, with how far its pass has come. */
+  static final long WAIT_MILLIS = 500;
+
+  private static final long TICK_MILLIS = 1000;
+  private static final long PAUSE_MILLIS_MIN = 20_000;
+  private static final long PAUSE_MILLIS_MAX = 3_600_000;
+  private static final int PAUSE_PER_PASS = 20;
+  private static final int REQUESTS_REMEMBERED = 256;
+
+  private final Gateway gateway;
+  private final Lane lane;
+  private final Fences fences;
+  private final Horizons horizons;
+  private final PassLog log;
+  private final SequencedMap<Long, PassRun> requests = new LinkedHashMap<>();
+
+  /** The running pass, then at most one of each kind that waits. */
+  private final Deque<PassRun> passes = new ArrayDeque<>();
+
+  private long markBytes;
+  private @Nullable AllClear allClear;
+  private long idleSinceMillis;
+  private Deadline horizonRest;
+  private long buriedAtHorizon;
+  private long buriedAtPurges;
+
+  Coordinator(Gateway gateway) {
+    this.gateway = gateway;
+    lane = gateway.lane();
+    fences = new Fences(gateway);
+    horizons = new Horizons(gateway, fences);
+    log = new PassLog(gateway);
+    horizonRest = lane.deadline(0);
+  }
+
+  /** The shard whose leader coordinates; 0 before the node has joined a cluster. */
+  static int seat(CatalogView catalog) {
+    for (int id = 1; catalog.version() > 0 && id < Stamps.ISSUERS; id++) {
+      if (catalog.shard(id) != null) {
+        return id;
+      }
+    }
+    return 0;
+  }
+
+  void start() {
+    gateway.rpc().serve(RUN, (slot, request) -> run(request));
+    gateway.rpc().serve(STATUS, (slot, request) -> status());
+    whileSeated(this::startPassIfDue);
+    whileSeated(this::raiseHorizonIfDue);
+    whileSeated(this::buryIfDue);
+    lane.every(TICK_MILLIS, this::logRunningPass);
+  }
+
+  private void whileSeated(Runnable job) {
+    lane.every(
+        TICK_MILLIS,
+        () -> {
+          int seat = seat(gateway.catalog().view());
+          String self = gateway.rpc().self();
+          Router router = gateway.router();
+          if (gateway.clock().isAgreed()
+              && router.members(seat).contains(self)
+              && router.leaderOf(seat, lane.deadline(TICK_MILLIS)).equals(self)) {
+            job.run();
+          }
+        });
+  }
+
+  private Pass run(RunPassRequest request) {
+    gateway.clock().requireAgreed();
+    PassRun pass = requests.get(request.getRequestId());
+    if (pass == null) {
+      pass = enqueue(request.getDryRun());
+      requests.put(request.getRequestId(), pass);
+      if (requests.size() > REQUESTS_REMEMBERED) {
+        requests.pollFirstEntry();
+      }
+    }
+    Promise<Done> ended = pass.ended;
+    ended.endsBy(lane.deadline(WAIT_MILLIS));
+    Pass status = pass.status();
+    return ended.isDone() || status.getPhase() != Pass.Phase.DONE
+        ? status
+        : status.toBuilder().setPhase(Pass.Phase.PRUNING).build();
+  }
+
+  private CollectionStatus status() {
+    CatalogView catalog = gateway.catalog().view();
+    CollectionStatus.Builder status =
+        CollectionStatus.newBuilder()
+            .setCoordinator(gateway.rpc().self())
+            .addAllRecent(log.recent());
+    if (!passes.isEmpty()) {
+      status.setRunning(passes.element().status().toBuilder().clearGarbage().clearUnreachable());
+    }
+    Pass last = log.last();
+    if (last != null) {
+      status.setLast(last);
+    }
+    if (catalog.horizon() > 0) {
+      status.setHorizonUnixMillis(new WallTimes(catalog).toUnixMillis(catalog.horizon()));
+    }
+    return status.build();
+  }
+
+  /** A pass that has not begun yet. */
+  private PassRun enqueue(boolean dryRun) {
+    for (PassRun waiting : passes.stream().skip(1).toList()) {
+      if (waiting.isDryRun() == dryRun) {
+        return waiting;
+      }
+    }
+    PassRun pass = new PassRun(gateway, fences, dryRun);
+    passes.add(pass);
+    if (passes.size() == 1) {
+      lane.start(this::runPasses);
+    }
+    return pass;
+  }
+
+  private void runPasses() {
+    while (!passes.isEmpty()) {
+      PassRun pass = passes.element();
+      pass.run(markBytes, allClear, this::raiseHorizon);
+      markBytes = pass.markBytes();
+      allClear = pass.allClear();
+      if (!pass.isDryRun()) {
+        idleSinceMillis = Stamps.toUnixMillis(gateway.clock().now());
+        log.note(pass.status());
+        lane.start(log::save).settle();
+      }
+      passes.remove().ended.complete(Done.DONE);
+    }
+  }
+
+  private void logRunningPass() {
+    if (!passes.isEmpty() && !passes.element().isDryRun()) {
+      log.note(passes.element().status());
+    }
+    log.save();
+  }
+
+  /** Garbage ripens no faster than retention, and passes take a twentieth of the time at most. */
+  private void startPassIfDue() {
+    CatalogView catalog = gateway.catalog().view();
+    long now = Stamps.toUnixMillis(gateway.clock().now());
+    Pass last = log.last();
+    long tookMillis = last == null ? 0 : (long) (1000 * last.getSeconds());
+    if (last != null) {
+      idleSinceMillis = Math.max(idleSinceMillis, last.getStartedUnixMillis() + tookMillis);
+    } else if (idleSinceMillis == 0) {
+      idleSinceMillis = now;
+    }
+    long pause = Math.clamp(retentionMillis() / 4, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
+    long workMillis = last == null ? 0 : (long) (1000 * last.getMarkSeconds());
+    boolean due = now - idleSinceMillis >= Math.max(pause, PAUSE_PER_PASS * workMillis);
+    if (passes.isEmpty() && (due || ImportMigration.isDue(catalog))) {
+      enqueue(false);
+    }
+  }
+
+  private void raiseHorizonIfDue() {
+    if (horizonRest.passed()) {
+      raiseHorizon();
+    }
+  }
+
+  private void raiseHorizon() {
+    horizonRest = lane.deadline(Math.min(retentionMillis() / 4, Fences.POLL_MILLIS_MAX / 2));
+    horizons.raise(passes.isEmpty() ? Long.MAX_VALUE : passes.element().oldestSnapshot());
+  }
+
+  private void buryIfDue() {
+    long horizon = gateway.catalog().view().horizon();
+    long purges = Figure.PURGES.in(gateway.catalog().view());
+    if (horizon > buriedAtHorizon || purges > buriedAtPurges) {
+      new Burials(gateway).run();
+      buriedAtHorizon = horizon;
+      buriedAtPurges = purges;
+    }
+  }
+
+  private long retentionMillis() {
+    return gateway.catalog().view().retention() / Stamps.MILLISECOND;
+  }
+}

@@ -1,0 +1,158 @@
+package org.branchgraph.core.collector.prune;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.branchgraph.core.branch.Layers;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.collector.fence.Milestone;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.route.LayerStates;
+import org.branchgraph.core.transaction.Gateway;
+
+/**
+ * Removes deleted branches, in two steps. A layer is erased once the horizon has passed its
+ * deletion, nothing descends from it and it is no merge base. For a while its shards then refuse to
+ * read it, so that a node with an old catalog does not take it for empty; after that its row goes
+ * and its id is free.
+ */
+public final class Burials {
+  /** Keyed by decimal branch id: when the layer was erased. */
+  private static final Table<Milestone> ERASED = new Table<>("erased", Milestone.parser());
+
+  private static final long MOURNING = 5 * 60 * Stamps.SECOND;
+  private static final int PER_UPDATE = 128;
+  private static final int AT_ONCE = 16;
+
+  /** Every read of a store looks at the ranges that were cleared in the last moments. */
+  private static final long REST_MILLIS = 400;
+
+  private static final long CALL_MILLIS = 10_000;
+
+  private final Gateway gateway;
+
+  public Burials(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  static boolean isErased(CatalogView catalog, Branch branch) {
+    return branch.getDeletedAt() != 0 && catalog.get(ERASED, key(branch.getId())) != null;
+  }
+
+  public void run() {
+    CatalogView catalog = gateway.catalog().view();
+    long now = gateway.clock().now();
+    long mourned = gateway.ages().ago(MOURNING);
+    Milestone erased = Milestone.newBuilder().setStamp(now).build();
+    advance(
+        gateway.lane().offload(() -> erasable(catalog)).await(),
+        LayerState.Life.DROPPED,
+        (update, layers) -> {
+          for (int layer : layers) {
+            update.put(ERASED, key(layer), erased);
+            Pins.on(update, layer).keySet().forEach(pin -> update.remove(Table.PINS, pin));
+            update
+                .rows(Pins.ABROAD, layer + "/")
+                .keySet()
+                .forEach(pin -> update.remove(Pins.ABROAD, pin));
+          }
+        });
+    advance(
+        gateway.lane().offload(() -> erasedBefore(catalog, mourned)).await(),
+        LayerState.Life.FORGOTTEN,
+        (update, layers) -> {
+          for (int layer : layers) {
+            update.remove(ERASED, key(layer));
+            update.remove(Table.BRANCHES, key(layer));
+          }
+          Layers.passOver(update, layers);
+        });
+  }
+
+  /** Forks come before their parents. */
+  private static List<Integer> erasable(CatalogView catalog) {
+    Collection<Branch> all = catalog.branches().toList();
+    List<Branch> standing = all.stream().filter(branch -> !isErased(catalog, branch)).toList();
+    Multiset<Integer> forks = HashMultiset.create(Lists.transform(standing, Branch::getParent));
+    List<Integer> erasable = new ArrayList<>();
+    for (Branch leaf : standing.stream().filter(each -> !forks.contains(each.getId())).toList()) {
+      Branch branch = leaf;
+      while (branch != null && isUnneeded(branch, catalog) && !forks.contains(branch.getId())) {
+        erasable.add(branch.getId());
+        forks.remove(branch.getParent());
+        branch = catalog.branch(branch.getParent());
+      }
+    }
+    return erasable;
+  }
+
+  private static boolean isUnneeded(Branch branch, CatalogView catalog) {
+    return isPast(branch, catalog)
+        && catalog.rows(Table.PINS, branch.getId() + Pins.MERGE).isEmpty();
+  }
+
+  private static boolean isPast(Branch branch, CatalogView catalog) {
+    return branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon();
+  }
+
+  private static List<Integer> erasedBefore(CatalogView catalog, long stamp) {
+    return catalog.rows(ERASED, "").entrySet().stream()
+        .filter(row -> row.getValue().getStamp() < stamp)
+        .map(row -> Integer.valueOf(row.getKey()))
+        .toList();
+  }
+
+  /** The shards first, then the catalog, so that a step cut short is taken again. */
+  private void advance(
+      List<Integer> layers,
+      LayerState.Life life,
+      BiConsumer<Catalog.Update, List<Integer>> record) {
+    for (List<Integer> some : Lists.partition(layers, PER_UPDATE)) {
+      Parallel.forEach(gateway.lane(), some, AT_ONCE, layer -> tellShards(layer, life));
+      gateway
+          .catalog()
+          .change(
+              gateway.lane().deadline(CALL_MILLIS),
+              update ->
+                  record.accept(
+                      update, some.stream().filter(layer -> isBuried(update, layer)).toList()));
+      if (some.size() == PER_UPDATE) {
+        gateway.lane().sleep(REST_MILLIS);
+      }
+    }
+  }
+
+  /** False if another coordinator has finished the job meanwhile. */
+  private static boolean isBuried(CatalogView catalog, int layer) {
+    Branch branch = catalog.branch(layer);
+    return branch != null && isPast(branch, catalog);
+  }
+
+  private void tellShards(int layer, LayerState.Life life) {
+    CatalogView catalog = gateway.catalog().view();
+    if (isBuried(catalog, layer)) {
+      LayerState state =
+          LayerState.newBuilder()
+              .setLayer(layer)
+              .setLife(life)
+              .setEpoch(Long.MAX_VALUE)
+              .setKnownIn(catalog.version())
+              .build();
+      LayerStates.tell(gateway.router(), state, gateway.lane().deadline(CALL_MILLIS));
+    }
+  }
+
+  private static String key(int layer) {
+    return Integer.toString(layer);
+  }
+}

@@ -1,0 +1,93 @@
+package org.branchgraph.core.collector.prune;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.fence.Milestone;
+import org.branchgraph.core.shard.route.Outcomes;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Raises the horizon in the catalog, from where each shard's leader takes it. */
+public final class Horizons {
+  /** Every rise costs each shard a round of pruning, so it goes in steps. */
+  private static final int STEPS_PER_RETENTION = 100;
+
+  private static final long UPDATE_MILLIS = 5000;
+  private static final int RELEASES_PER_UPDATE = 500;
+
+  /** One row: journals may be dropped below it. */
+  private static final Table<Milestone> JOURNAL = new Table<>("journal", Milestone.parser());
+
+  private final Gateway gateway;
+  private final Fences fences;
+
+  public Horizons(Gateway gateway, Fences fences) {
+    this.gateway = gateway;
+    this.fences = fences;
+  }
+
+  static long journalHorizon(CatalogView catalog) {
+    Milestone row = catalog.get(JOURNAL, "");
+    return row == null ? 0 : row.getStamp();
+  }
+
+  /** Raises it as far as retention and the open snapshots allow, but not past the limit. */
+  public void raise(long limit) {
+    // Read before the poll: a snapshot that the poll misses is taken later, within retention.
+    Ages ages = gateway.ages();
+    Map<String, Pin> lingering = gateway.catalog().view().rows(Pins.LINGERING, "");
+    Fences.Poll poll = fences.poll();
+    release(lingering, poll);
+    CatalogView catalog = gateway.catalog().view();
+    long horizon = Math.min(Math.min(limit, ages.ago(catalog.retention())), poll.oldestSnapshot());
+    if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
+      return;
+    }
+    long journal =
+        Math.min(
+            horizon,
+            Math.min(ages.ago(Outcomes.KEPT_MIN), decidedEverywhere(poll) - Outcomes.KEPT_MIN));
+    gateway
+        .catalog()
+        .change(
+            gateway.lane().deadline(UPDATE_MILLIS),
+            update -> {
+              update.raiseHorizon(horizon);
+              if (journal > journalHorizon(update)) {
+                update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
+              }
+            });
+  }
+
+  /** Lets go of the deleted tags at which the later poll has shown no transaction to be open. */
+  private void release(Map<String, Pin> lingering, Fences.Poll poll) {
+    Map<String, Pin> unread =
+        Maps.filterValues(lingering, pin -> pin.getStamp() < poll.oldestSnapshot());
+    if (poll.unheardSince() == Long.MAX_VALUE) {
+      for (List<String> keys : Iterables.partition(unread.keySet(), RELEASES_PER_UPDATE)) {
+        gateway
+            .catalog()
+            .change(
+                gateway.lane().deadline(UPDATE_MILLIS),
+                update -> keys.forEach(key -> update.remove(Pins.LINGERING, key)));
+      }
+    }
+  }
+
+  /** A shard with an undecided prepare will ask the other participants' journals about it. */
+  private long decidedEverywhere(Fences.Poll poll) {
+    long decided = Long.MAX_VALUE;
+    for (Shard shard : gateway.catalog().view().shards()) {
+      decided = Math.min(decided, poll.report().getDecidedOrDefault(shard.getId(), 0));
+    }
+    return decided;
+  }
+}

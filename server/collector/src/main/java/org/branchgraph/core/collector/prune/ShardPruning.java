@@ -1,0 +1,307 @@
+package org.branchgraph.core.collector.prune;
+
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Horizon;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.state.Changes;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/**
+ * One round of pruning on a shard's leader. A version stops being needed when the horizon passes
+ * the one that replaced it, so the journal says where to look, or when its hold is let go. The
+ * whole shard is walked only if the leader does not know what that hold kept, after a split, or
+ * when so much has changed that it is the cheaper way.
+ */
+final class ShardPruning {
+  private static final int POSITIONS_PER_WINDOW = 100_000;
+  private static final long BYTES_SCANNED_PER_SEEK = 512;
+
+  /** The store's estimate of a small shard says little. */
+  private static final long SEEKS_MIN = 1000;
+
+  /** Few, since every replica applies them on the lane that serves its commits. */
+  private static final int REMOVALS_PER_ENTRY = 250;
+
+  private static final int LAYERS_AT_ONCE = 16;
+
+  private static final long CALL_MILLIS = 10_000;
+
+  private final Gateway gateway;
+  private final Replica replica;
+  private final Store store;
+  private final Pace pace;
+  private final Holds holds;
+  private final HeldVersions held;
+  private final Shard shard;
+  private final long term;
+  private final long horizon;
+  private final LastCommits lastCommits = new LastCommits();
+  private boolean scannedAll;
+  private long judged;
+
+  ShardPruning(
+      Gateway gateway, Replica replica, Store store, Pace pace, Holds holds, HeldVersions held) {
+    this.held = held;
+    this.gateway = gateway;
+    this.replica = replica;
+    this.store = store;
+    this.pace = pace;
+    this.holds = holds;
+    shard = replica.shard();
+    term = replica.status(0).getTerm();
+    // Behind the undecided prepares and the stages, whose versions are still to come.
+    horizon =
+        Longs.min(holds.catalog().horizon(), replica.status(0).getSafe(), replica.drainedUntil());
+  }
+
+  boolean scannedAll() {
+    return scannedAll;
+  }
+
+  void run(boolean mayScanAll) {
+    Horizon before = replica.horizon();
+    if (horizon < Math.max(shard.getBornAt(), before.getPruned())) {
+      // What changed before a split is in the parent's journal: one scan will make up for it.
+      log(Upkeep.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
+      return;
+    }
+    boolean scanDue =
+        before.getScanDue()
+            || before.getPruned() < shard.getBornAt()
+            || (held.isComplete(term, shard)
+                ? held.untracked != holds.untrackedDigest(shard, before.getPruned())
+                : before.getHolds() != holds.digest(shard, before.getPruned()));
+    scannedAll = scanDue && mayScanAll;
+    if (scannedAll) {
+      pruneAll();
+    } else {
+      judged = before.getPruned();
+      long[] traces = held.takeTraces();
+      pruneChanged(before.getPruned());
+      prune(held.released(holds));
+      judged = 0;
+      prune(traces);
+    }
+    held.forgetReleased(holds);
+    log(
+        Upkeep.newBuilder()
+            .setHorizon(
+                Horizon.newBuilder()
+                    .setReads(horizon)
+                    .setPruned(horizon)
+                    .setHolds(holds.digest(shard, horizon))
+                    .setScanDue(scanDue && !scannedAll)
+                    .setJournal(Math.min(horizon, Horizons.journalHorizon(holds.catalog())))));
+    held.untracked = holds.untrackedDigest(shard, horizon);
+  }
+
+  private void pruneAll() {
+    held.refill(
+        term, shard, () -> prune(new long[] {shard.getFrom()}, shard.getTo() - shard.getFrom()));
+  }
+
+  /** However far behind it falls, a round costs no more than one scan. */
+  private void pruneChanged(long since) {
+    KeyRange all = KeyRange.ofPositions(Column.GRAPH, shard.getFrom(), shard.getTo());
+    long seeksPerScan =
+        gateway.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
+    for (long after = since; after < horizon; ) {
+      Changes changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
+      double windows = (double) (horizon - after) / (changes.until() - after);
+      if (windows * changes.positions().length > Math.max(SEEKS_MIN, seeksPerScan)) {
+        pruneAll();
+        return;
+      }
+      prune(changes.positions());
+      after = changes.until();
+    }
+  }
+
+  private void prune(long[] positions) {
+    prune(
+        Arrays.stream(positions)
+            .filter(position -> position >= shard.getFrom() && position < shard.getTo())
+            .toArray(),
+        1);
+  }
+
+  /** Goes over that many positions from each start. */
+  private void prune(long[] starts, long width) {
+    for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
+      Stop from = stop;
+      Gleaning gleaning = new Gleaning(this::needs, lastCommits);
+      stop = pace.run(gateway.lane(), () -> glean(gleaning, starts, width, from));
+      held.addAll(gleaning.held(), holds);
+      remove(gleaning.finds());
+    }
+  }
+
+  private Needs needs(int layer) {
+    Needs needs = holds.needs(layer, horizon);
+    Branch branch = holds.catalog().branch(layer);
+    // A mirror's stamps are another cluster's.
+    return branch != null && branch.getParent() != 0 && !branch.getMirror()
+        ? needs.judgedUpTo(judged)
+        : needs;
+  }
+
+  /** Where a page ended: at which start, and at which key if it was under way there. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Stop(int start, byte[] key) {}
+
+  private Stop glean(Gleaning gleaning, long[] starts, long width, Stop from) {
+    boolean resumed = from.key().length > 0;
+    byte[] first = resumed ? from.key() : Longs.toByteArray(starts[from.start()]);
+    try (Walk walk = new Walk(store.scanOnce(Walk.range(first, shard.getTo())))) {
+      if (resumed) {
+        gleaning.resume(walk);
+      }
+      for (int i = from.start(); i < starts.length && walk.valid(); i++) {
+        walk.skipTo(starts[i]);
+        if (!gleaning.glean(walk, starts[i] + width)) {
+          return new Stop(i, walk.recordStart());
+        }
+      }
+      return new Stop(starts.length, new byte[0]);
+    }
+  }
+
+  /** Small layers share an entry. One layer's rewrites never do, so they are applied in order. */
+  private void remove(SortedMap<Integer, Gleaning.Finds> finds) {
+    List<Rewrite> rewrites = new ArrayList<>();
+    Parallel.map(
+            gateway.lane(),
+            List.copyOf(finds.entrySet()),
+            LAYERS_AT_ONCE,
+            each -> rewrites(each.getKey(), each.getValue()))
+        .forEach(rewrites::addAll);
+    long version = holds.catalog().version();
+    Horizon logged = replica.horizon();
+    if (!rewrites.isEmpty()
+        && (logged.getReads() < horizon || logged.getCatalogVersion() < version)) {
+      log(
+          Upkeep.newBuilder()
+              .setHorizon(Horizon.newBuilder().setReads(horizon).setCatalogVersion(version)));
+    }
+    List<Promise<ReplicaStatus>> entry = new ArrayList<>();
+    int removals = 0;
+    for (Rewrite rewrite : rewrites) {
+      if (removals + rewrite.getRemovalsCount() > REMOVALS_PER_ENTRY) {
+        Promise.awaitAll(entry);
+        entry.clear();
+        removals = 0;
+      }
+      entry.add(send(Upkeep.newBuilder().setRewrite(rewrite)));
+      removals += rewrite.getRemovalsCount();
+    }
+    Promise.awaitAll(entry);
+  }
+
+  /** All but the last are full. */
+  private List<Rewrite> rewrites(int layer, Gleaning.Finds finds) {
+    List<Version> removals = new ArrayList<>(finds.replaced);
+    Set<ByteString> inherited = inherited(layer, finds.tombstones);
+    Needs needs = needs(layer);
+    List<Version> going = new ArrayList<>();
+    for (Version tombstone : finds.tombstones) {
+      long commit = Remains.writtenAt(tombstone);
+      if (!inherited.contains(tombstone.getKey())) {
+        going.add(tombstone);
+      } else if (Keys.part(tombstone.getKey()).isMerged()) {
+        lastCommits.keep(layer, needs.nextReadable(commit), commit);
+      }
+    }
+    List<Version> traces = lastCommits.traces(layer, needs, going);
+    traces.forEach(trace -> held.addTrace(Keys.position(layer, trace.getKey())));
+    for (Version tombstone : going) {
+      if (!traces.remove(tombstone)) {
+        removals.add(tombstone.toBuilder().clearRemains().build());
+      }
+    }
+    List<Rewrite> rewrites = new ArrayList<>();
+    for (List<Version> some : Lists.partition(removals, REMOVALS_PER_ENTRY)) {
+      rewrites.add(
+          Rewrite.newBuilder()
+              .setLayer(layer)
+              .setEpoch(Long.MAX_VALUE)
+              .addAllPuts(rewrites.isEmpty() ? traces : List.of())
+              .addAllRemovals(some)
+              .setFreedBytes(finds.bytes * some.size() / finds.count())
+              .build());
+    }
+    return rewrites;
+  }
+
+  /**
+   * The keys under which the layer inherits a record or its remains, which its tombstones must go
+   * on hiding.
+   */
+  private Set<ByteString> inherited(int layer, List<Version> tombstones) {
+    Set<ByteString> keys = new HashSet<>();
+    Branch branch = holds.catalog().branch(layer);
+    if (branch != null && branch.getParent() != 0) {
+      new Reading(gateway)
+          .inherited(
+              View.of(holds.catalog(), branch, branch.getForkedAt()),
+              tombstones.stream()
+                  .map(Version::getKey)
+                  .filter(key -> !Keys.part(key).isCollectors())
+                  .map(Spans::of)
+                  .toList(),
+              (version, index) -> {
+                if (version.hasValue() || Remains.areIn(version)) {
+                  keys.add(version.getKey());
+                }
+              });
+    }
+    return keys;
+  }
+
+  private void log(Upkeep.Builder upkeep) {
+    send(upkeep).await();
+  }
+
+  /** Only in the term that the round began in: a follower's store may be half restored. */
+  private Promise<ReplicaStatus> send(Upkeep.Builder upkeep) {
+    if (term == 0 || replica.status(0).getTerm() != term) {
+      throw WRONG_REPLICA.because("the leader of shard " + shard.getId() + " has changed");
+    }
+    Rpc rpc = gateway.rpc();
+    return rpc.call(
+        rpc.self(),
+        shard.getId(),
+        ShardCalls.UPKEEP,
+        upkeep.build(),
+        rpc.lane().deadline(CALL_MILLIS));
+  }
+}

@@ -1,0 +1,142 @@
+package org.branchgraph.core.transaction;
+
+import com.google.protobuf.Message;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.route.Outcomes;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.commit.AddWindows;
+import org.branchgraph.core.transaction.commit.Committer;
+import org.branchgraph.core.transaction.commit.ReplicaRoom;
+import org.branchgraph.core.transaction.commit.Resolver;
+import org.branchgraph.core.transaction.commit.ShardWindows;
+import org.branchgraph.core.transaction.commit.StartQueue;
+import org.branchgraph.core.transaction.session.Referrals;
+import org.branchgraph.core.transaction.session.Sessions;
+import org.branchgraph.core.transaction.session.TimeChecks;
+import org.branchgraph.core.transaction.snapshot.Fallbacks;
+import org.branchgraph.core.transaction.snapshot.RollCall;
+import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
+import org.branchgraph.core.transaction.snapshot.SnapshotFloor;
+import org.branchgraph.core.view.InheritedCache;
+import org.branchgraph.core.view.Liveness;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
+
+/** Puts one lane's parts together, and hands them to the services and jobs above this package. */
+public final class Gateway {
+  private final Rpc rpc;
+  private final HeapBudget heap;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final Transactions transactions;
+  private final Sessions sessions;
+
+  public Gateway(
+      Rpc rpc, Catalog catalog, Clock clock, Router router, InheritedCache cache, HeapBudget heap) {
+    this.rpc = rpc;
+    this.heap = heap;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+
+    reader = new ViewReader(router, cache);
+    views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader));
+    Outcomes outcomes = new Outcomes(router);
+    Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
+    ShardWindows shardWindows = new ShardWindows(router);
+    AddWindows addWindows = new AddWindows(rpc.lane());
+    transactions =
+        new Transactions(
+            rpc.lane(),
+            catalog,
+            reader,
+            heap,
+            new SnapshotFactory(
+                clock,
+                new SnapshotFloor(clock),
+                views,
+                router,
+                fallbacks,
+                new RollCall(fallbacks, clock)),
+            new Committer.Factory(
+                router,
+                clock,
+                views,
+                outcomes,
+                new ReplicaRoom(rpc, router, heap),
+                shardWindows,
+                addWindows));
+    Referrals referrals = new Referrals(rpc, router, catalog, fallbacks);
+    sessions =
+        new Sessions(
+            rpc.lane(),
+            clock,
+            referrals,
+            new TimeChecks(rpc, catalog, clock, referrals),
+            new Resolver(catalog, views, outcomes),
+            transactions,
+            new StartQueue(rpc.lane(), shardWindows, addWindows),
+            heap);
+  }
+
+  public Lane lane() {
+    return rpc.lane();
+  }
+
+  public Rpc rpc() {
+    return rpc;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  /** Whatever ends with age must measure that here, not on the clock. */
+  public Ages ages() {
+    return Ages.at(catalog.view(), clock.now());
+  }
+
+  /** The change to the catalog that a client's request asks for. */
+  public ClientChange change(Caller caller, Message request, Deadline deadline) {
+    return ClientChange.of(caller.token(), request, catalog, clock, deadline);
+  }
+
+  public Router router() {
+    return router;
+  }
+
+  public Views views() {
+    return views;
+  }
+
+  public ViewReader reader() {
+    return reader;
+  }
+
+  public HeapBudget heap() {
+    return heap;
+  }
+
+  public Transactions transactions() {
+    return transactions;
+  }
+
+  public Sessions sessions() {
+    return sessions;
+  }
+}

@@ -1,0 +1,107 @@
+package org.branchgraph.core.transaction.commit;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.Promise;
+
+/**
+ * Lets only so many commits be on their way at once. The others wait, and their clients take turns,
+ * so one that floods it delays mostly itself.
+ */
+final class Window {
+  /**
+   * A commit that wants a place.
+   *
+   * @param retried it has had one before, and so goes ahead of its client's others
+   */
+  record Applicant(long client, boolean retried, Deadline deadline) {}
+
+  private final SequencedMap<Long, Deque<Promise<Boolean>>> waiting = new LinkedHashMap<>();
+  private int size;
+  private int taken;
+  private int entering;
+
+  Window(int size) {
+    this.size = size;
+  }
+
+  /**
+   * Waits for a place, and says whether it came while half of the time was left.
+   *
+   * @param applied runs before the wait
+   */
+  boolean enter(Applicant applicant, Runnable applied) {
+    Promise<Boolean> place = apply(applicant);
+    applied.run();
+    boolean othersAreWaking = entering++ > 0;
+    if (place.isDone() && othersAreWaking) {
+      // They go first, so that a client's commits keep their order.
+      Fiber.stepBack();
+    } else if (!place.isDone() && !place.endsBy(applicant.deadline().halfWithin(Long.MAX_VALUE))) {
+      place.complete(false);
+    }
+    entering--;
+    return place.await();
+  }
+
+  private Promise<Boolean> apply(Applicant applicant) {
+    if (taken < size) {
+      taken++;
+      return Promise.of(true);
+    }
+    Promise<Boolean> place = new Promise<>();
+    Deque<Promise<Boolean>> own =
+        waiting.computeIfAbsent(applicant.client(), unused -> new ArrayDeque<>());
+    if (applicant.retried()) {
+      own.addFirst(place);
+    } else {
+      own.addLast(place);
+    }
+    return place;
+  }
+
+  int waitingOf(long client) {
+    Deque<Promise<Boolean>> own = waiting.get(client);
+    return own == null ? 0 : own.size();
+  }
+
+  int size() {
+    return size;
+  }
+
+  int taken() {
+    return taken;
+  }
+
+  boolean isFull() {
+    return taken >= size;
+  }
+
+  /** Frees so many places, and from now on has the given number in all. */
+  void free(int places, int newSize) {
+    taken -= places;
+    size = newSize;
+    while (taken < size && !waiting.isEmpty()) {
+      Map.Entry<Long, Deque<Promise<Boolean>>> next = waiting.pollFirstEntry();
+      Promise<Boolean> place = next.getValue().remove();
+      if (!next.getValue().isEmpty()) {
+        waiting.put(next.getKey(), next.getValue());
+      }
+      if (!place.isDone()) {
+        taken++;
+        place.complete(true);
+      }
+    }
+  }
+
+  void turnAway(Failure reason) {
+    waiting.values().forEach(own -> own.forEach(place -> place.fail(reason)));
+    waiting.clear();
+  }
+}

@@ -1,0 +1,92 @@
+package org.branchgraph.core.transaction.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Messages;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.shard.Check;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Slack;
+import org.branchgraph.core.view.SpanReader;
+
+/**
+ * What a commit asks its shards to verify: that the entities which it names exist, and that their
+ * props stay within the limits. Props are measured only where they may be large. Otherwise a leader
+ * adds the size of its own records to that of the inherited and the new ones, so a set needs no
+ * read.
+ */
+public final class Checks {
+  /** What a branch inherits of one entity. */
+  private static final class Inherited implements BiConsumer<Span, Page> {
+    boolean exists;
+    long bytes;
+
+    @Override
+    public void accept(Span span, Page page) {
+      exists |= Messages.exists(page);
+      bytes += page.bytes();
+    }
+  }
+
+  private Checks() {}
+
+  /**
+   * @param nearLimit a leader has found some entity's props large, so all are to be measured
+   */
+  public static void add(
+      CommitRequest.Builder request,
+      Plan plan,
+      RecordSource inherited,
+      boolean nearLimit,
+      Work work) {
+    List<Subject> checked = new ArrayList<>(plan.subjects().size());
+    List<Span> spans = new ArrayList<>(plan.subjects().size());
+    List<String> large = new ArrayList<>(0);
+    for (Subject subject : plan.subjects()) {
+      if (subject.expected != null) {
+        work.take(2L * (Weights.ENTRY + subject.id.length()));
+        checked.add(subject);
+        Part last = subject.isSetBlindly() ? Part.PROP : Part.HEADER;
+        spans.add(Spans.entity(subject.id, Part.HEADER, last));
+      }
+      if (subject.propBytes() > Limits.PROPS_SAFE_BYTES && !subject.isSetBlindly()) {
+        large.add(subject.id);
+      }
+      work.step(0);
+    }
+    SpanReader reader = new SpanReader(spans, inherited::read);
+    for (int i = 0; i < checked.size(); i++) {
+      Subject subject = checked.get(i);
+      Inherited below = new Inherited();
+      reader.next(below);
+      Check.Builder check =
+          Check.newBuilder()
+              .setKey(spans.get(i).getFrom())
+              .setExists(Boolean.TRUE.equals(subject.expected))
+              .setInherited(below.exists);
+      long room = Limits.PROPS_SAFE_BYTES - below.bytes - subject.propBytes();
+      if (subject.isSetBlindly() && (nearLimit || room < 0)) {
+        large.add(subject.id);
+      } else if (subject.isSetBlindly()) {
+        check.setRoom((int) room);
+      }
+      request.addChecks(check);
+      work.step(0);
+    }
+    if (!large.isEmpty()) {
+      Map<String, Slack> slacks = plan.measure(large);
+      for (int i = 0; i < checked.size(); i++) {
+        Slack slack = slacks.get(checked.get(i).id);
+        if (slack != null) {
+          request.setChecks(i, request.getChecks(i).toBuilder().setSlack(slack));
+        }
+      }
+    }
+  }
+}

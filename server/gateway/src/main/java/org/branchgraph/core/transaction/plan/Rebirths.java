@@ -1,0 +1,47 @@
+package org.branchgraph.core.transaction.plan;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+
+/** Finds the collected ones among the entities that a plan is about to put. */
+final class Rebirths {
+  private final Map<String, List<Version>> records = new HashMap<>(0);
+
+  /** Takes spans of single entities, and the pages of those that have been read. */
+  void find(RecordSource source, Collection<Span> spans, Map<Span, Page> fetched) {
+    List<String> ids =
+        spans.stream()
+            .filter(span -> fetched.get(span) instanceof Page page && page.getCount() == 0)
+            .map(span -> Keys.entity(span.getFrom()))
+            .toList();
+    Iterator<Version> headers = source.stored(Lists.transform(ids, Keys::header)).iterator();
+    List<String> collected = ids.stream().filter(id -> Remains.areIn(headers.next())).toList();
+    List<Version> stored =
+        source.stored(collected.stream().flatMap(id -> Rebirth.keys(id).stream()).toList());
+    Iterator<List<Version>> each = Lists.partition(stored, Rebirth.KEYS).iterator();
+    for (String id : collected) {
+      List<Version> own = each.next();
+      // Since the first read, the remains may have been pruned, or the entity made again.
+      if (Remains.areIn(own.getFirst())) {
+        records.put(id, Rebirth.records(id, own));
+      }
+    }
+  }
+
+  /** The entity's {@link Rebirth#records}; none if it was not collected. */
+  List<Version> take(String id) {
+    return requireNonNullElse(records.remove(id), List.of());
+  }
+}

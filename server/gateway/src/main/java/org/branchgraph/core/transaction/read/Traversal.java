@@ -1,0 +1,133 @@
+package org.branchgraph.core.transaction.read;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.api.IdPage;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Traverse;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.plan.RecordSource;
+
+/** A breadth-first walk along links, which reads many entities of a level at once. */
+final class Traversal {
+  /** An id is held as text, and in both bounds of its span. */
+  private static final int BYTES_PER_CHARACTER = 3;
+
+  private static final int OVERHEAD_BYTES_PER_ID = 150;
+
+  private final GraphReader reader;
+  private final Traverse query;
+  private final Account memory;
+  private final long limit;
+  private final long starts;
+  private final Set<String> seen = new HashSet<>();
+  private final Deque<Span> level = new ArrayDeque<>();
+  private final List<String> nextLevel = new ArrayList<>();
+  private long depth;
+
+  /** Of the links in the page under way. */
+  private long linkBytes;
+
+  Traversal(GraphReader reader, Traverse query, Account memory) {
+    Limits.checkId(query.getStart());
+    query.getOtherStartsList().forEach(Limits::checkId);
+    Limits.checkName("link type", query.getType());
+    this.reader = reader;
+    this.query = query;
+    this.memory = memory;
+    limit = query.getLimit() <= 0 ? Long.MAX_VALUE : query.getLimit();
+    memory.keep(query.getOtherStartsList().stream().mapToLong(Traversal::bytesFor).sum());
+    seen.add(query.getStart());
+    nextLevel.add(query.getStart());
+    query.getOtherStartsList().stream().filter(seen::add).forEach(nextLevel::add);
+    starts = seen.size();
+    descend();
+  }
+
+  boolean isDone() {
+    return level.isEmpty() || reached() >= limit;
+  }
+
+  /** Walks on until it has a page of ids, or has used a good part of its time. */
+  IdPage.Builder next(Deadline deadline) {
+    Deadline pause = deadline.within(deadline.millisLeft() / 4);
+    IdPage.Builder page = IdPage.newBuilder();
+    linkBytes = 0;
+    while (!isDone()) {
+      step(page);
+      if (level.isEmpty()) {
+        descend();
+      }
+      if (page.getIdsCount() >= GraphReader.PAGE_RECORDS
+          || linkBytes >= RecordSource.LEADING_BYTES
+          || pause.passed()) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  void close() {
+    memory.close();
+  }
+
+  private void step(IdPage.Builder found) {
+    // No more entities are read than could still be needed.
+    int wanted = (int) Math.min(limit - reached(), GraphReader.PAGE_RECORDS);
+    List<Span> spans = new ArrayList<>();
+    while (!level.isEmpty() && spans.size() < Math.min(wanted, RecordSource.SPANS_PER_READ)) {
+      spans.add(level.remove());
+    }
+    List<Page> pages = reader.linkPages(spans, query.getIncoming(), wanted);
+    long bytes = 0;
+    for (int i = 0; i < spans.size(); i++) {
+      for (PageCursor link = PageCursor.of(pages.get(i));
+          link.valid() && reached() < limit;
+          link.next()) {
+        if (query.getLinks()) {
+          Link followed = Records.link(link.version());
+          found.addLinks(followed);
+          linkBytes += followed.getSerializedSize();
+        }
+        String id = link.farEnd().toStringUtf8();
+        if (seen.add(id)) {
+          found.addIds(id);
+          nextLevel.add(id);
+          bytes += bytesFor(id);
+        }
+      }
+      Span rest = Spans.after(spans.get(i), pages.get(i));
+      if (rest != null) {
+        level.add(rest);
+      }
+    }
+    memory.keep(bytes);
+  }
+
+  private static long bytesFor(String id) {
+    return OVERHEAD_BYTES_PER_ID + (long) BYTES_PER_CHARACTER * id.length();
+  }
+
+  private void descend() {
+    if (!query.hasMaxDepth() || ++depth <= Integer.toUnsignedLong(query.getMaxDepth())) {
+      String type = query.hasType() ? query.getType() : null;
+      nextLevel.forEach(id -> level.add(Spans.links(id, query.getIncoming(), type)));
+    }
+    nextLevel.clear();
+  }
+
+  private long reached() {
+    return seen.size() - starts;
+  }
+}

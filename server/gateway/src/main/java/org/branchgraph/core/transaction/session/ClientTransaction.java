@@ -1,0 +1,282 @@
+package org.branchgraph.core.transaction.session;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.Commit;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.Committed;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.FramePage;
+import org.branchgraph.api.IdPage;
+import org.branchgraph.api.Request;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.graph.FrameEdits;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.transaction.plan.Plan;
+import org.branchgraph.core.transaction.plan.Weights;
+import org.branchgraph.core.transaction.read.Answer;
+import org.branchgraph.core.transaction.read.FrameReader;
+import org.branchgraph.core.transaction.read.GraphReader;
+import org.branchgraph.core.transaction.read.ReplyDraft;
+import org.branchgraph.core.transaction.read.Traversals;
+import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests of one client's transaction, within that client's rights and limits. */
+final class ClientTransaction {
+
+  private static final int LATE_COMMITS_MAX = 2;
+  private static final long RESEND_MILLIS_MAX = 30_000;
+
+  final long beganNanos;
+
+  private final Transactions transactions;
+  private final Views views;
+  private final Admission admission;
+  private final HeapBudget heap;
+  private final Caller caller;
+  private final TimeChecks.Check timeCheck;
+  private @Nullable Traversals traversals;
+  private final Account account;
+  private @Nullable Transaction transaction;
+  private @Nullable GraphReader reader;
+
+  private int edits;
+  private int lateCommits;
+
+  /** Present while its commit has been answered as unfinished, and not sent again. */
+  private @Nullable Deadline abandonedAt;
+
+  private long bytes;
+  private boolean endsAfterProps;
+  private boolean ageUnknown;
+  private boolean busy;
+  private boolean over;
+
+  ClientTransaction(
+      Transactions transactions,
+      Views views,
+      Admission admission,
+      HeapBudget heap,
+      Caller caller,
+      TimeChecks.Check timeCheck,
+      long beganNanos) {
+    this.transactions = transactions;
+    this.views = views;
+    this.admission = admission;
+    this.heap = heap;
+    this.caller = caller;
+    this.timeCheck = timeCheck;
+
+    this.beganNanos = beganNanos;
+    admission.beginTransaction();
+    account = heap.open();
+  }
+
+  /**
+   * A client that has given up on its commit takes the transaction to be over, and never ends it.
+   */
+  boolean isAbandoned() {
+    return abandonedAt != null && abandonedAt.passed();
+  }
+
+  boolean wasLate() {
+    return lateCommits > 0;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /** A request in flight runs to its end first. */
+  void end() {
+    if (!over) {
+      over = true;
+      releaseIfIdle();
+    }
+  }
+
+  /**
+   * @param late its sender may have given up, so a commit is made only if it is sent again
+   */
+  void serve(Request request, boolean late, Deadline deadline, ReplyDraft reply) {
+    if (busy) {
+      throw INVALID_ARGUMENT.because("a transaction takes one request at a time");
+    }
+    busy = true;
+    try (Account requests = account.forRequest()) {
+      if ((transaction == null && !account.tryTake(Weights.TRANSACTION))
+          || !requests.tryTake(Weights.ofOperation(request))) {
+        throw heap.shortage();
+      }
+      // Before the first wait, since the edits are in memory already.
+      long weight = request.getEditsCount() == 0 ? 0 : Weights.ofEdits(request.getEditsList());
+      account.keep(weight);
+      Transaction open = transaction == null ? begin(request, deadline) : transaction;
+      abandonedAt = null;
+      open.setDeadline(deadline.chargedTo(requests));
+      buffer(open, request, weight);
+      if (!request.getSnapshotUnseen()) {
+        open.pinSnapshot();
+      }
+      open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
+      // Read afterwards: a rollback may end the transaction while the operation waits.
+      over = operate(open, request, late, reply) || over;
+      if (!request.hasCommit() && open.snapshot() != 0) {
+        open.layers().requireUnerased();
+      }
+      long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
+      reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
+    } catch (RuntimeException failure) {
+      over = true;
+      throw failure;
+    } finally {
+      busy = false;
+      releaseIfIdle();
+    }
+  }
+
+  private void releaseIfIdle() {
+    if (over && !busy) {
+      admission.endTransaction();
+      account.close();
+      if (traversals != null) {
+        traversals.close();
+      }
+      if (transaction != null) {
+        transactions.end(transaction);
+      }
+    }
+  }
+
+  private Transaction begin(Request request, Deadline deadline) {
+    caller.require(Caller.Role.READER);
+    boolean reads =
+        (request.getLast() && request.getEditsCount() == 0)
+            || !caller.role().includes(Caller.Role.WRITER);
+    Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
+    Begin begin = request.getBegin();
+    if (!begin.getStrong() && begin.getAt() == 0 && !request.hasCommit()) {
+      ageUnknown = !timeCheck.passes(begin.getFreshOnly(), deadline);
+    }
+    transaction = transactions.begin(begin, kind, deadline);
+    transaction.keepOn(account);
+    return transaction;
+  }
+
+  private void buffer(Transaction open, Request request, long weight) {
+    if (request.getEditsCount() == 0 && !(request.hasCommit() && edits > 0)) {
+      return;
+    }
+    views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline());
+    long unpacked = Weights.ofUnpackedFrames(request.getEditsList());
+    open.work().take(unpacked);
+    Checked checked = open.work().compute(weight + unpacked, () -> checked(request.getEditsList()));
+    open.work().giveBack(unpacked);
+    checked.steps().forEach(open::add);
+    bytes += checked.bytes();
+    edits += checked.steps().size();
+    Limits.checkTransaction(edits, bytes);
+  }
+
+  private record Checked(List<Plan.Step> steps, long bytes) {}
+
+  private static Checked checked(List<Edit> edits) {
+    List<Edit> expanded = FrameEdits.expand(edits);
+    long bytes = 0;
+    for (Edit edit : expanded) {
+      Limits.check(edit);
+      bytes += edit.getSerializedSize();
+    }
+    Limits.checkTransaction(expanded.size(), bytes);
+    boolean hasRows = edits.stream().anyMatch(Edit::hasSetFrame);
+    List<Plan.Step> steps = new ArrayList<>(expanded.size());
+    for (Edit edit : expanded) {
+      steps.add(
+          hasRows && edit.getSet().getPropsCount() > 0
+              ? new Plan.PackedRow(edit.toByteString())
+              : new Plan.UserEdit(edit));
+    }
+    return new Checked(steps, bytes);
+  }
+
+  /** Returns whether that ended the transaction. */
+  private boolean operate(Transaction open, Request request, boolean late, ReplyDraft reply) {
+    boolean complete = true;
+    switch (request.getOperationCase()) {
+      case GET -> {
+        return ends(request, reader(open).get(request.getGet()), reply);
+      }
+      case SCAN -> {
+        return ends(request, reader(open).scan(request.getScan()), reply);
+      }
+      case LINKS -> complete = reader(open).links(request.getLinks()).addTo(reply);
+      case TRAVERSE -> {
+        traversals = traversals == null ? new Traversals(heap) : traversals;
+        IdPage page = traversals.next(reader(open), request.getTraverse(), open.deadline());
+        reply.more().setIds(page);
+        complete = page.getCursor() == 0;
+      }
+      case FRAME -> {
+        FramePage page = reader(open).frame(request.getFrame());
+        reply.more().setFrame(page);
+        complete = FrameReader.isLast(page);
+      }
+      case COMMIT -> {
+        return commit(open, request.getCommit(), late, reply);
+      }
+      case ROLLBACK, RESOLVE, OPERATION_NOT_SET -> {}
+    }
+    return request.getLast() && complete && edits == 0;
+  }
+
+  /** The last read ends the transaction only once the rest of its props have been fetched too. */
+  private boolean ends(Request request, Answer answer, ReplyDraft reply) {
+    boolean last = answer.addTo(reply) && request.getLast() && edits == 0;
+    endsAfterProps = request.getGet().getPropsCursor().isEmpty() ? last : endsAfterProps;
+    return endsAfterProps && answer.propsCursor().isEmpty();
+  }
+
+  private boolean commit(Transaction open, Commit commit, boolean late, ReplyDraft reply) {
+    CommitId id = commit.getId();
+    if (edits > 0) {
+      open.follow(commit.getOwnLast());
+      views.awaitPast(id.getSent(), open.deadline());
+      open.actFor(caller);
+      if (!commit.getIdIsNew()) {
+        open.checkId();
+      }
+    }
+    if (late && edits > 0 && ++lateCommits > LATE_COMMITS_MAX) {
+      throw UNAVAILABLE.because("the commit took too long to reach its node; try again");
+    }
+    long stamp =
+        late && edits > 0 ? Transaction.UNFINISHED : open.commit(Attempt.withoutUnknownFields(id));
+    if (stamp == Transaction.UNFINISHED) {
+      abandonedAt = open.deadline().lane().deadline(RESEND_MILLIS_MAX);
+      reply.more().setCommitted(Committed.newBuilder().setUnfinished(true).setLate(late));
+    } else {
+      reply.setCommitted(stamp);
+    }
+    return stamp != Transaction.UNFINISHED;
+  }
+
+  private GraphReader reader(Transaction open) {
+    if (reader == null) {
+      reader = new GraphReader(transactions, open);
+    }
+    return reader;
+  }
+}

@@ -1,0 +1,151 @@
+package org.branchgraph.core.transaction.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.branchgraph.api.Problem;
+import org.branchgraph.api.Replies;
+import org.branchgraph.api.Stretch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.read.ReplyDraft;
+import org.branchgraph.core.transaction.snapshot.Fallbacks;
+
+/** What a lane tells its clients of other nodes: where a branch is best served, and where else. */
+public final class Referrals {
+  static final long PERIOD_NANOS = 5_000_000_000L;
+  private static final int NODES_NAMED = 8;
+
+  private final Rpc rpc;
+  private final Router router;
+  private final Catalog catalog;
+  private final Fallbacks fallbacks;
+  private boolean draining;
+  private Replies others = Replies.getDefaultInstance();
+  private long othersVersion = -1;
+  private long othersDueNanos;
+
+  public Referrals(Rpc rpc, Router router, Catalog catalog, Fallbacks fallbacks) {
+    this.fallbacks = fallbacks;
+    this.rpc = rpc;
+    this.router = router;
+    this.catalog = catalog;
+    othersDueNanos = rpc.lane().nanos();
+  }
+
+  /** From now on, clients are to go elsewhere. */
+  void drain() {
+    draining = true;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  boolean isCutOff() {
+    return !catalog.isInReach();
+  }
+
+  /** What a client is told of a failure. In a partition, that names the nodes beyond it. */
+  Problem explain(Failure failure) {
+    Problem problem = failure.toProblem();
+    return problem.getCutOff()
+        ? problem.toBuilder().addAllUnreached(fallbacks.unreached()).build()
+        : problem;
+  }
+
+  /** A branch on one shard is served fastest by the lane that leads it. */
+  void recommend(int branch, ReplyDraft reply) {
+    CatalogView map = catalog.view();
+    Shard shard = map.onlyShardOf(branch);
+    if (shard == null) {
+      return;
+    }
+    Replica here = router.replicaHere(shard.getId());
+    if (here != null && here.isLeader()) {
+      return;
+    }
+    String leader = router.lastLeaderOf(shard.getId());
+    if (rpc.self().equals(leader)) {
+      reply.more().setBetterLane(rpc.otherLaneFor(shard.getId()));
+    } else if (leader != null) {
+      reply.more().setBetterNode(requireNonNullElse(map.clientAddress(leader), ""));
+    }
+  }
+
+  /**
+   * Names the preferred leaders: asking every shard who leads would cost more than a wrong guess.
+   */
+  List<Stretch> stretches(int branch) {
+    CatalogView map = catalog.view();
+    List<Shard> shards = map.shardsOf(branch);
+    if (shards.size() == 1) {
+      return List.of();
+    }
+    return shards.stream()
+        .map(
+            shard ->
+                Stretch.newBuilder()
+                    .setFrom((int) Math.max(shard.getFrom(), Keys.firstPosition(branch)))
+                    .setNode(
+                        requireNonNullElse(map.clientAddress(shard.getMembers(0).getNode()), ""))
+                    .build())
+        .toList();
+  }
+
+  /** Working them out takes a look at every shard, so all sessions share the result for a while. */
+  void nameOthers(Replies.Builder batch, boolean afresh) {
+    CatalogView map = catalog.view();
+    long now = rpc.lane().nanos();
+    if (map.version() != othersVersion && (afresh || now - othersDueNanos >= 0)) {
+      othersVersion = map.version();
+      othersDueNanos = now + PERIOD_NANOS;
+      others =
+          Replies.newBuilder()
+              .addAllNodes(nodes(map))
+              .addAllPartners(clientAddresses(map, partners(map)))
+              .build();
+    }
+    batch.mergeFrom(others);
+  }
+
+  /** Those that follow this node by address, so that the clients of a large cluster spread out. */
+  private List<String> nodes(CatalogView map) {
+    SortedMap<String, NodeRow> nodes = map.rows(Table.NODES, "");
+    return Stream.concat(
+            nodes.tailMap(rpc.self()).values().stream(),
+            nodes.headMap(rpc.self()).values().stream())
+        .filter(node -> !node.getRetiring() && !node.getAbsent())
+        .map(NodeRow::getClientAddress)
+        .limit(NODES_NAMED)
+        .toList();
+  }
+
+  /** Some of the nodes that share a shard with this one. */
+  List<String> partners(CatalogView map) {
+    return map.shards().stream()
+        .map(shard -> shard.getMembersList().stream().map(Member::getNode).toList())
+        .filter(members -> members.contains(rpc.self()))
+        .flatMap(List::stream)
+        .filter(node -> !node.equals(rpc.self()))
+        .distinct()
+        .limit(NODES_NAMED)
+        .toList();
+  }
+
+  private static List<String> clientAddresses(CatalogView map, List<String> nodes) {
+    return nodes.stream().map(map::clientAddress).filter(Objects::nonNull).toList();
+  }
+}

@@ -1,0 +1,93 @@
+package org.branchgraph.core.transaction.session;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.transaction.commit.Resolver;
+import org.branchgraph.core.transaction.commit.StartQueue;
+import org.branchgraph.core.transaction.read.ReplyBatch;
+
+/** The clients' sessions on one lane. */
+public final class Sessions {
+  private static final long LEASE_CHECK_MILLIS = 5000;
+
+  private final Lane lane;
+  private final Clock clock;
+  private final Referrals referrals;
+  private final TimeChecks timeChecks;
+  private final Resolver resolver;
+  private final Transactions transactions;
+  private final HeapBudget heap;
+  private final Admission admission = new Admission();
+  private final StartQueue starts;
+  private final Set<Session> open = new LinkedHashSet<>();
+  private long drainedNanos;
+
+  public Sessions(
+      Lane lane,
+      Clock clock,
+      Referrals referrals,
+      TimeChecks timeChecks,
+      Resolver resolver,
+      Transactions transactions,
+      StartQueue starts,
+      HeapBudget heap) {
+    this.lane = lane;
+    this.clock = clock;
+    this.referrals = referrals;
+    this.timeChecks = timeChecks;
+    this.resolver = resolver;
+    this.transactions = transactions;
+    this.heap = heap;
+    this.starts = starts;
+    lane.every(LEASE_CHECK_MILLIS, () -> List.copyOf(open).forEach(Session::checkLeases));
+  }
+
+  /** The consumer is called on this lane, first with an empty batch. */
+  public Session open(Caller caller, Consumer<ReplyBatch> replies) {
+    TimeChecks.Check timeCheck = timeChecks.new Check();
+    Supplier<ClientTransaction> begin =
+        () ->
+            new ClientTransaction(
+                transactions, resolver.views(), admission, heap, caller, timeCheck, lane.nanos());
+    Session session =
+        new Session(
+            lane,
+            clock,
+            admission,
+            starts,
+            referrals,
+            resolver,
+            caller,
+            begin,
+            replies,
+            open::remove);
+    open.add(session);
+    session.greet();
+    return session;
+  }
+
+  /** Tells clients to begin their next transactions elsewhere. */
+  public void drain() {
+    referrals.drain();
+    drainedNanos = lane.nanos();
+    open.forEach(Session::greet);
+  }
+
+  /** Whether no client has a transaction open or a request in flight. */
+  public boolean isIdle() {
+    return admission.isIdle() && starts.isEmpty() && open.stream().allMatch(Session::isIdle);
+  }
+
+  /** Whether a client still has a transaction open that began before {@link #drain}. */
+  public boolean hasEarlierTransactions() {
+    return open.stream().anyMatch(session -> session.hasOpenFrom(drainedNanos));
+  }
+}

@@ -1,0 +1,130 @@
+package org.branchgraph.core.transaction.snapshot;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.route.Router;
+
+/** Finds the newest stamp at which this side of a partition can serve a branch. */
+public final class Fallbacks {
+  /** Asking all shards of a huge branch would make one failure cost nodes squared. */
+  private static final int SHARDS_SAMPLED = 32;
+
+  private static final int NAMED_MAX = 16;
+  private static final long POLL_MILLIS = 200;
+  private static final long KEPT_MILLIS = 700;
+
+  /**
+   * What the replicas within reach offer.
+   *
+   * @param stamp the newest that they serve; 0 if there is none
+   * @param cutOff the network is why there is no newer one
+   */
+  record Offer(long stamp, boolean cutOff) {}
+
+  /** What one shard's replicas said a moment ago. */
+  record Poll(List<ReplicaStatus> answers, boolean cutOff) {
+    long stamp() {
+      return answers.stream().mapToLong(ReplicaStatus::getSafe).max().orElse(0);
+    }
+  }
+
+  private final Rpc rpc;
+  private final Router router;
+  private final Catalog catalog;
+  private final Map<Integer, Promise<Poll>> recentPolls = new LinkedHashMap<>();
+
+  public Fallbacks(Rpc rpc, Router router, Catalog catalog) {
+    this.rpc = rpc;
+    this.router = router;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Its stamp serves the spans, and probably the rest of the layer.
+   *
+   * @param recent if the spans' own shards are below this stamp, a cut elsewhere in the layer may
+   *     be what holds them back, through a prepare that cannot be decided
+   */
+  Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
+    Set<Integer> needed = new LinkedHashSet<>();
+    spans.forEach(span -> needed.add(router.shardToRead(catalog.view(), span.position(layer))));
+    List<Promise<Poll>> required = needed.stream().map(this::poll).toList();
+    List<Promise<Poll>> sampled =
+        catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
+            .map(Shard::getId)
+            .map(this::poll)
+            .toList();
+    long stamp = Long.MAX_VALUE;
+    boolean cutOff = false;
+    for (Promise<Poll> poll : required) {
+      Poll offer = poll.await(deadline, "a replica");
+      cutOff |= offer.cutOff();
+      stamp = Math.min(stamp, offer.stamp());
+    }
+    boolean heldBack = stamp < recent;
+    for (Promise<Poll> poll : sampled) {
+      Poll offer = poll.await(deadline, "a replica");
+      cutOff |= heldBack && offer.cutOff();
+      stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
+    }
+    return new Offer(stamp, cutOff);
+  }
+
+  /** The client addresses of some replicas that were just wanted, and are out of reach. */
+  public List<String> unreached() {
+    return recentPolls.keySet().stream()
+        .flatMap(shard -> router.members(shard).stream())
+        .filter(node -> !rpc.reaches(node))
+        .distinct()
+        .map(catalog.view()::clientAddress)
+        .filter(Objects::nonNull)
+        .limit(NAMED_MAX)
+        .toList();
+  }
+
+  Promise<Poll> poll(int shard) {
+    Promise<Poll> poll = recentPolls.get(shard);
+    if (poll == null) {
+      poll = rpc.lane().spawn(() -> ask(shard));
+      recentPolls.put(shard, poll);
+      rpc.lane().schedule(KEPT_MILLIS, () -> recentPolls.remove(shard));
+    }
+    return poll;
+  }
+
+  /** A replica that can be reached but does not answer is only slow, and proves no partition. */
+  private Poll ask(int shard) {
+    Deadline deadline = rpc.lane().deadline(POLL_MILLIS);
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    Map<String, Promise<ReplicaStatus>> replies = new LinkedHashMap<>();
+    for (String node : router.members(shard)) {
+      replies.put(node, router.send(node, shard, ShardCalls.STATUS, request, deadline));
+    }
+    List<ReplicaStatus> answers = new ArrayList<>();
+    boolean cutOff = true;
+    for (Map.Entry<String, Promise<ReplicaStatus>> reply : replies.entrySet()) {
+      if (reply.getValue().settle() == null) {
+        ReplicaStatus status = reply.getValue().await();
+        answers.add(status);
+        cutOff &= status.getCutOff();
+      } else {
+        cutOff &= !rpc.reaches(reply.getKey());
+      }
+    }
+    return new Poll(answers, cutOff);
+  }
+}

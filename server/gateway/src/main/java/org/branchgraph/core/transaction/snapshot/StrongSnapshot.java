@@ -1,0 +1,273 @@
+package org.branchgraph.core.transaction.snapshot;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.Contention;
+import org.branchgraph.core.shard.Freshness;
+import org.branchgraph.core.shard.GetRequest;
+import org.branchgraph.core.shard.LayerPages;
+import org.branchgraph.core.shard.Reads;
+import org.branchgraph.core.shard.RefreshRequest;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StrongRead;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.commit.Participants;
+import org.branchgraph.core.view.BranchReader;
+import org.branchgraph.core.view.InheritedRead;
+import org.branchgraph.core.view.Views;
+
+/**
+ * Holds every commit acknowledged before the transaction began, whatever the clocks say: it reads
+ * from leaders, and moves forward past any newer version that it meets, if its earlier reads still
+ * hold. It remembers what it read, for the commit to check.
+ */
+public final class StrongSnapshot implements Snapshot {
+  /** Beyond this many spans, a fixed stamp is better than checking them again and again. */
+  private static final int FEW_SPANS = 64;
+
+  /** Beyond this many, the whole branch counts as read. */
+  private static final int SPANS_MAX = 200_000;
+
+  private static final int RETRIES_BEFORE_BARRIER = 3;
+
+  /** About what a small transaction makes, with its leases and its commit. */
+  private static final int CALLS_PER_TRY = 16;
+
+  /** Leases are only advice, so a read that keeps being turned back goes ahead without. */
+  private static final int QUEUEINGS_MAX = 8;
+
+  /** Beyond this many, every transaction cannot afford to ask all shards, or to depend on them. */
+  private static final int STEADY_SHARDS_MAX = 16;
+
+  private final BranchReader layers;
+  private final Clock clock;
+  private final SnapshotFloor floor;
+  private final Views views;
+  private final Router router;
+  private final Claim claim;
+  private final Leases leases;
+  private final long after;
+  private final boolean collector;
+  private final Set<Span> read = new LinkedHashSet<>();
+  private boolean readAll;
+  private int rechecks;
+  private long stamp;
+  private long oldest = Long.MAX_VALUE;
+
+  /** The stamp is known to be fresh for the whole branch, so newer versions may be ignored. */
+  private boolean fresh;
+
+  private boolean steady;
+  private boolean frozen;
+
+  StrongSnapshot(
+      BranchReader layers,
+      Clock clock,
+      SnapshotFloor floor,
+      Views views,
+      Router router,
+      Claim claim,
+      long after,
+      boolean collector) {
+    this.layers = layers;
+    this.claim = claim;
+    this.after = after;
+    this.collector = collector;
+    this.clock = clock;
+    this.floor = floor;
+    this.views = views;
+    this.router = router;
+    leases = new Leases(router, layers.branch().getId(), claim);
+  }
+
+  /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
+  public StrongSnapshot steady(boolean wanted) {
+    steady = wanted && layers.hasShardsAtMost(STEADY_SHARDS_MAX);
+    return this;
+  }
+
+  @Override
+  public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    clock.requireAgreed();
+    InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
+    boolean first = stamp == 0;
+    long lowest = Math.max(after, floor.stamp());
+    oldest = first ? lowest : oldest;
+    boolean many = read.size() + spans.size() > FEW_SPANS;
+    if (!fresh && layers.isWide() && (steady || isBarrierWorthIt(spans.size(), many))) {
+      moveTo(Math.max(lowest, views.latest(layers.branch(), deadline).stamp()), deadline);
+      fresh = true;
+    }
+    frozen |= fresh && (many || (steady && !first));
+    GetRequest.Builder request = layers.own(stamp, limit, content);
+    LayerPages reply =
+        frozen ? null : readLatest(request.clone(), spans, first ? lowest : 0, deadline);
+    if (reply == null || reply.validUntil() < stamp) {
+      reply = get(request.setStamp(stamp), spans, deadline);
+    }
+    if (first && reply.retired()) {
+      throw NoBranch.anyMore();
+    }
+    oldest = first ? stamp : oldest;
+    List<Page> pages = inherited.under(reply.pages());
+    remember(spans, pages);
+    return pages;
+  }
+
+  /** A barrier calls all shards, so it waits until doing without has cost about as many calls. */
+  private boolean isBarrierWorthIt(int spans, boolean many) {
+    int retries = claim.getRetries();
+    if (many) {
+      return retries > 0
+          || layers.hasShardsAtMost(Math.max(FEW_SPANS, read.size() + spans) + rechecks);
+    }
+    return retries >= RETRIES_BEFORE_BARRIER && layers.hasShardsAtMost(CALLS_PER_TRY * retries);
+  }
+
+  private LayerPages readLatest(
+      GetRequest.Builder request, List<Span> spans, long lowest, Deadline deadline) {
+    LayerPages reply = readLeased(request, spans, lowest, deadline);
+    try {
+      moveTo(Math.max(lowest, Math.max(earliest(request, reply), reply.newest())), deadline);
+    } catch (Failure failure) {
+      if (!fresh || failure.kind() != CONFLICT) {
+        throw failure;
+      }
+      frozen = true;
+    }
+    fresh |= request.getStamp() == 0 && reply.wholeLayer();
+    return reply;
+  }
+
+  /** The lowest stamp that shows what was read. Each shard's answer holds up to its own clock. */
+  private static long earliest(GetRequest.Builder request, LayerPages reply) {
+    return request.getStrong().getForward()
+        ? reply.pages().stream().mapToLong(Pages::newest).reduce(request.getStamp(), Math::max)
+        : reply.stamp();
+  }
+
+  private LayerPages readLeased(
+      GetRequest.Builder request, List<Span> spans, long lowest, Deadline deadline) {
+    StrongRead.Builder strong = StrongRead.newBuilder().setConfirm(!fresh).setClaim(claim);
+    request.setFreshness(Freshness.LATEST);
+    long least = lowest;
+    for (int queueings = 1; ; queueings++) {
+      if (stamp == 0 && layers.isWide()) {
+        // With no floor in common, the shards' answers might hold at no one stamp.
+        request.setStamp(Math.max(least, clock.now()));
+        strong.setForward(true);
+      }
+      LayerPages reply = get(request.setStrong(strong), spans, deadline);
+      Contention contention = reply.contention();
+      if (contention == null) {
+        leases.noteRead(spans, reply);
+        return reply;
+      }
+      strong.setTurnedBack(contention);
+      least = Math.max(least, leases.queue(contention, spans, deadline));
+      if (queueings == QUEUEINGS_MAX) {
+        strong.clearClaim();
+      }
+    }
+  }
+
+  private LayerPages get(GetRequest.Builder request, List<Span> spans, Deadline deadline) {
+    return layers.reader().layers().get(request.build(), spans, deadline, Router.Patience.PATIENT);
+  }
+
+  private void moveTo(long target, Deadline deadline) {
+    if (target > stamp) {
+      requireUnchanged(RefreshRequest.newBuilder().setStamp(target), deadline);
+      stamp = Math.max(target, layers.branch().getForkedAt());
+    }
+  }
+
+  /** Fails with {@code CONFLICT} if any commit so far has changed what was read. */
+  public void requireUnchanged(Deadline deadline) {
+    requireUnchanged(RefreshRequest.newBuilder().setLatest(true), deadline);
+  }
+
+  private void requireUnchanged(RefreshRequest.Builder until, Deadline deadline) {
+    if (read.isEmpty()) {
+      return;
+    }
+    int layer = layers.branch().getId();
+    router.routed(
+        deadline,
+        map -> {
+          List<Promise<?>> checks = new ArrayList<>();
+          Participants.split(map, layer, reads())
+              .forEach(
+                  (shard, part) ->
+                      checks.add(
+                          refresh(shard, until.setLayer(layer).setReads(part).build(), deadline)));
+          rechecks += checks.size();
+          checks.forEach(Promise::await);
+          return checks;
+        });
+  }
+
+  private Promise<?> refresh(int shard, RefreshRequest request, Deadline deadline) {
+    return router
+        .lane()
+        .spawn(() -> router.leaderCall(shard, ShardCalls.REFRESH, request, deadline));
+  }
+
+  public void releaseLeases() {
+    leases.release();
+  }
+
+  private void remember(List<Span> spans, List<Page> pages) {
+    for (int i = 0; i < spans.size() && !readAll; i++) {
+      Span covered = Spans.covered(spans.get(i), pages.get(i));
+      if (!covered.getFrom().equals(covered.getTo())
+          && (collector || !Spans.isCollectors(covered))) {
+        read.add(covered);
+      }
+    }
+    if (read.size() > SPANS_MAX) {
+      readAll = true;
+      read.clear();
+      read.add(Spans.all());
+    }
+  }
+
+  /** See {@link RecordSource#narrow}. */
+  public void narrow(Span whole, List<Span> parts) {
+    if (read.remove(whole)) {
+      read.addAll(parts);
+    }
+  }
+
+  public Reads reads() {
+    return Reads.newBuilder()
+        .setSince(stamp)
+        .addAllSpans(Span.toMessages(read))
+        .setCollector(collector)
+        .build();
+  }
+
+  @Override
+  public long stamp() {
+    return stamp;
+  }
+
+  @Override
+  public long oldestStamp() {
+    return oldest;
+  }
+}

@@ -1,0 +1,440 @@
+package org.branchgraph.core.transaction.snapshot;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CUT_OFF;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.Begin;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Resumption;
+import org.branchgraph.core.catalog.Resumptions;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.LayerPages;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.BranchReader;
+import org.branchgraph.core.view.InheritedRead;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.LayerReader;
+import org.branchgraph.core.view.Liveness;
+import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A recent stamp that a nearby replica can serve, and that holds the client's own commits. If no
+ * replica within reach can, it drops back to one that they can, provided that nothing newer was
+ * read and the client does not know the stamp. It becomes stale, which is too old or without those
+ * commits, only if the network cuts this node off and the client has no other node to ask. Whatever
+ * is merely slow ends in a refusal.
+ *
+ * <p>The clock tells the age only of commits from its own era. So a read that may lack one from
+ * another era is stale and of any age, whatever its stamp.
+ */
+public final class WeakSnapshot implements Snapshot {
+  /** An idle shard closes a stamp every second, and what it has closed is all that there is. */
+  private static final long LAG_ON_ONE_SHARD = 1500 * Stamps.MILLISECOND;
+
+  /** An idle shard's old stamp would hide what busier ones have committed since. */
+  private static final long LAG_ON_MANY_SHARDS = 50 * Stamps.MILLISECOND;
+
+  /** The nodes' clocks agree only to within a round trip. */
+  private static final long CLOCK_ERROR_MILLIS = 50;
+
+  /** The least age that a stale snapshot reports, so that one comparison tells the client. */
+  private static final long STALE_AGE_MILLIS = 5001;
+
+  /** After this long, a read that waits looks for an older stamp. It decides only how soon. */
+  private static final long TRY_MILLIS = 3000;
+
+  /** Looking ahead only saves work, so it does not wait for a failover. */
+  private static final long LOOK_AHEAD_MILLIS = 100;
+
+  /** The catalog mostly has all shards by then, which saves every node from asking each. */
+  private static final long RECORDING_MAX = 3 * Stamps.SECOND;
+
+  /** A shard within reach that has not entered an era of this age is taken to be down. */
+  private static final long RESUMING_MAX = 15 * Stamps.SECOND;
+
+  private final BranchReader layers;
+  private final Clock clock;
+  private final SnapshotFloor floor;
+  private final Views views;
+  private final Fallbacks fallbacks;
+  private final RollCall rollCall;
+  private final long ownLast;
+  private final boolean freshOnly;
+  private long takenAt;
+  private long era;
+  private long runningSince;
+  private long stamp;
+  private long oldest = Long.MAX_VALUE;
+
+  /** The snapshot cannot drop below what was demanded, or what was seen. */
+  private long lowest;
+
+  private boolean present;
+  private boolean pinned;
+  private boolean droppedBack;
+  private boolean mayBeStale;
+  private boolean stale;
+  private boolean fromAnotherEra;
+  private boolean lacksShard;
+  private long ageMillis;
+  private boolean behindFence;
+
+  WeakSnapshot(
+      BranchReader layers,
+      Clock clock,
+      SnapshotFloor floor,
+      Views views,
+      Fallbacks fallbacks,
+      RollCall rollCall,
+      Begin begin) {
+    this.layers = layers;
+    this.clock = clock;
+    this.floor = floor;
+    this.views = views;
+    this.fallbacks = fallbacks;
+    this.rollCall = rollCall;
+    ownLast = begin.getOwnLast();
+    freshOnly = begin.getFreshOnly();
+    lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
+  }
+
+  @Override
+  public List<Page> read(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
+    return inherited.under(readOwn(spans, limit, content, deadline).pages());
+  }
+
+  /**
+   * As {@link #read}, and in the same request the branch's own layer alone, tombstones included.
+   * Those pages come last, and make no progress if pruning may have left them incomplete.
+   *
+   * @param recent spans that each have their {@code since}
+   */
+  public List<Page> readWithRecent(
+      List<Span> spans, List<Span> recent, int limit, boolean content, Deadline deadline) {
+    InheritedRead inherited = layers.inherited(spans, limit, content, deadline);
+    List<Span> all = new ArrayList<>(spans);
+    all.addAll(recent);
+    LayerPages reply = readOwn(all, limit, content, deadline);
+    List<Page> pages = new ArrayList<>(all.size());
+    pages.addAll(inherited.under(reply.pages().subList(0, spans.size())));
+    for (Span span : recent) {
+      pages.add(
+          span.since() < reply.horizon() ? Pages.unread(span) : reply.pages().get(pages.size()));
+    }
+    return pages;
+  }
+
+  /**
+   * What the branch has written in the span after the snapshot and up to a later stamp; null if
+   * that is much, or cannot be learned at once.
+   */
+  public @Nullable Page writtenUntil(long later, Span span, int limit, Deadline deadline) {
+    // A read at a stamp moves its shard's clock there, which is not for a client to decide.
+    if (droppedBack || later > clock.now()) {
+      return null;
+    }
+
+    try {
+      LayerPages reply =
+          layers
+              .reader()
+              .layers()
+              .get(
+                  layers.id(),
+                  later,
+                  false,
+                  List.of(span.since(stamp)),
+                  limit,
+                  false,
+                  deadline.halfWithin(LOOK_AHEAD_MILLIS));
+      Page written = reply.pages().getFirst();
+      return written.isLast() && reply.horizon() <= stamp ? written : null;
+    } catch (Failure failure) {
+      if (!failure.isTransient()) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  /**
+   * Whether the stamp is part of this branch's history. One below the horizon may be that of an
+   * earlier branch with the same id. One from before the node's start may be from a history that
+   * was given up, when all disks went back to copies.
+   */
+  public boolean isInHistory(long past) {
+    return past
+        >= Longs.max(
+            firstStamp(layers.branch()), layers.catalog().view().horizon(), floor.startedAt());
+  }
+
+  /** All that was read is the same at every stamp from this one up to the snapshot. */
+  public long unchangedSince() {
+    return Math.min(lowest, stamp);
+  }
+
+  /** Counts as read what the client has from elsewhere, and holds only from this stamp on. */
+  public void relyOn(long since) {
+    lowest = Math.max(lowest, Math.min(since, stamp));
+  }
+
+  /** The client knows the stamp, if there is one yet. */
+  public void pin() {
+    pinned = stamp != 0;
+  }
+
+  private LayerPages readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    boolean first = stamp == 0;
+    LayerPages reply = askUntilServed(spans, limit, content, deadline);
+    if (first && reply.retired()) {
+      throw NoBranch.anyMore();
+    } else if (first && isPresent()) {
+      views.branch(BranchRef.of(layers.branch()), deadline);
+    }
+    fromAnotherEra |= (lacksShard || !isOfThisEra(reply)) && !isPresent();
+    noteAge(reply.ahead());
+    // What was found absent may have been deleted below the horizon, and its tombstone pruned.
+    long horizon = Math.max(reply.horizon(), layers.catalog().view().horizon());
+    lowest = Math.max(lowest, Math.min(stamp, horizon));
+    for (int i = 0; i < reply.pages().size(); i++) {
+      lowest = Math.max(lowest, Pages.newest(reply.pages().get(i)));
+    }
+    return reply;
+  }
+
+  private LayerPages askUntilServed(
+      List<Span> spans, int limit, boolean content, Deadline deadline) {
+    boolean first = stamp == 0;
+    for (int tries = 0; ; tries++) {
+      LayerPages reply;
+      try {
+        reply = ask(spans, limit, content, deadline.halfWithin(TRY_MILLIS));
+      } catch (Failure failure) {
+        if (failure.kind() == EXPIRED && droppedBack) {
+          throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");
+        } else if (!failure.isTransient() || failure.kind() == CUT_OFF) {
+          throw failure;
+        } else if (!dropBack(offerFor(spans, deadline))) {
+          deadline.backOff(tries, failure);
+        }
+        continue;
+      }
+      // A recent stamp can lack old commits, if theirs ran far ahead of the clock.
+      boolean tooOld =
+          stamp >= takenAt - Liveness.LEASE && ageGiven(reply.ahead()) >= STALE_AGE_MILLIS - 1;
+      if ((isOfThisEra(reply) && !tooOld) || mayBeStale || isPresent()) {
+        return reply;
+      }
+      Failure ageUnknown = clockJustSet();
+      if (first && droppedBack) {
+        stamp = 0;
+        droppedBack = false;
+        deadline.backOff(tries, ageUnknown);
+        continue;
+      } else if (first) {
+        stamp = 0;
+      } else if (tooOld || reply.newest() != 0 || era != clock.era() || reply.era() == era) {
+        // Waiting helps only if the shard has yet to log this era, and nothing was missed.
+        throw ageUnknown;
+      }
+      Fallbacks.Offer offer = offerFor(spans, deadline);
+      if (!offer.cutOff() || !dropBack(offer)) {
+        deadline.backOff(tries, ageUnknown);
+      }
+    }
+  }
+
+  /** A stamp that was dropped back to may be from before, although what was read is unchanged. */
+  private boolean isOfThisEra(LayerPages reply) {
+    return reply.era() == era && !(droppedBack && stamp < reply.eraStart());
+  }
+
+  private Fallbacks.Offer offerFor(List<Span> spans, Deadline deadline) {
+    long recent = clock.now() - Liveness.LEASE;
+    return fallbacks.offerFor(layers.branch().getId(), spans, recent, deadline);
+  }
+
+  private LayerPages ask(List<Span> spans, int limit, boolean content, Deadline deadline) {
+    if (stamp == 0) {
+      takenAt = 0;
+      // Until then its clock is as old as its disk, and would pass a stale stamp as recent.
+      runningSince = clock.runningSince();
+      era = clock.era();
+      requireShardsResumed(deadline);
+      takenAt = clock.now();
+    }
+    long beforeMerge = stamp == 0 ? beforeMergeUnderWay(deadline) : 0;
+    if (beforeMerge != 0 && beforeMerge >= Math.max(lowest, ownLast)) {
+      // Nothing else commits until the merge is whole, so this stamp is the present.
+      stamp = beforeMerge;
+      present = true;
+      oldest = stamp;
+      behindFence |= stamp < floor.stamp();
+    } else if (stamp == 0) {
+      oldest = freshEnough();
+
+      LayerPages reply =
+          layers.reader().layers().get(layers.id(), oldest, true, spans, limit, content, deadline);
+
+      stamp = reply.stamp();
+      oldest = stamp;
+      if (reply.validUntil() >= stamp) {
+        return reply;
+      }
+    }
+    Layer exact = View.layer(layers.branch(), stamp, false);
+    LayerReader reader = layers.reader().layers();
+    return exact.settledAt() == 0
+        ? reader.get(exact.id(), stamp, false, spans, limit, content, deadline)
+        : reader.scan(
+            exact.spec(limit, content).build(), spans, deadline, Router.Patience.IMPATIENT);
+  }
+
+  /** The stamp stands for all of the branch's shards, also for those that are never read. */
+  private void requireShardsResumed(Deadline deadline) {
+    lacksShard = false;
+    if (!layers.isWide() || passRecordedEraStart().isEmpty()) {
+      return;
+    } else if (clock.now() - era < RECORDING_MAX) {
+      throw notResumed();
+    }
+    RollCall.Result result = passEraStart(deadline);
+    if (result == RollCall.Result.SOME_LATE && clock.now() - era < RESUMING_MAX) {
+      throw notResumed();
+    } else if (result != RollCall.Result.ALL_ENTERED) {
+      // The shard may have resumed before it fell silent.
+      views.catchUp(freshOnly, deadline);
+      lacksShard = passEraStart(deadline) != RollCall.Result.ALL_ENTERED;
+    }
+    if (era != clock.era()) {
+      throw clockJustSet();
+    } else if (lacksShard && freshOnly) {
+      throw CUT_OFF.because("this node has not heard of all the branch's shards since a restart");
+    }
+  }
+
+  /** Keeps the stamp above the commits of earlier eras, on the shards that have resumed. */
+  private RollCall.Result passEraStart(Deadline deadline) {
+    RollCall.Result result = rollCall.ask(passRecordedEraStart(), deadline);
+    runningSince = Math.max(runningSince, rollCall.start());
+    return result;
+  }
+
+  /** As {@link #passEraStart}, by the catalog alone. Returns the shards that this leaves out. */
+  private List<Shard> passRecordedEraStart() {
+    CatalogView catalog = layers.catalog().view();
+    Resumption resumption = Resumptions.last(catalog);
+    if (resumption == null) {
+      return List.of();
+    } else if (resumption.getEra() == era) {
+      runningSince = Math.max(runningSince, resumption.getStart());
+    }
+    return Resumptions.lacking(resumption, era, catalog, layers.id());
+  }
+
+  private static Failure notResumed() {
+    return UNAVAILABLE.because("the branch's shards have not all resumed yet; try again");
+  }
+
+  private static Failure clockJustSet() {
+    return UNAVAILABLE.because("the cluster's clock has just been set; try again");
+  }
+
+  /**
+   * 0 unless the catalog itself says so: this node's copy may not know that the merge has ended.
+   */
+  private long beforeMergeUnderWay(Deadline deadline) {
+    if (layers.branch().getReadableUntil() == 0 || !layers.catalog().isInReach()) {
+      return 0;
+    }
+    layers.catalog().refresh(deadline);
+    return layers.branch().getReadableUntil();
+  }
+
+  private long freshEnough() {
+    long recent = takenAt - (layers.isWide() ? LAG_ON_MANY_SHARDS : LAG_ON_ONE_SHARD);
+    return Longs.max(recent, runningSince, lowest, ownLast, floor.stamp());
+  }
+
+  private boolean dropBack(Fallbacks.Offer offer) {
+    long fallback = Math.max(offer.stamp(), firstStamp(layers.branch()));
+    boolean usable =
+        !pinned && offer.stamp() != 0 && fallback >= lowest && (stamp == 0 || fallback < stamp);
+    boolean fresh =
+        takenAt != 0 && fallback >= Longs.max(ownLast, takenAt - Liveness.LEASE, runningSince);
+    boolean fenced = takenAt == 0 || fallback < floor.stamp();
+    if (offer.cutOff() && freshOnly && !(usable && fresh && !fenced)) {
+      throw CUT_OFF.because("this node is cut off from every replica that is fresh enough");
+    } else if (!usable || !(offer.cutOff() || (fresh && !fenced))) {
+      return false;
+    }
+    droppedBack = true;
+    stale |= !fresh;
+    mayBeStale |= offer.cutOff() && !freshOnly;
+    behindFence |= fenced;
+    stamp = fallback;
+    oldest = fallback;
+    return true;
+  }
+
+  /** Before a large merge, the stamp is the present however old it is. */
+  private boolean isPresent() {
+    return present && !droppedBack;
+  }
+
+  private long ageGiven(long ahead) {
+    return Math.max(0, takenAt - stamp + ahead) / Stamps.MILLISECOND + CLOCK_ERROR_MILLIS;
+  }
+
+  private void noteAge(long ahead) {
+    long millis = isPresent() ? 0 : ageGiven(ahead);
+    ageMillis =
+        Math.max(
+            ageMillis,
+            takenAt == 0 || fromAnotherEra
+                ? Long.MAX_VALUE
+                : Math.max(millis, stale ? STALE_AGE_MILLIS : 0));
+  }
+
+  /** By how much it may trail the moment at which it was taken. */
+  public long ageMillis() {
+    return ageMillis;
+  }
+
+  @Override
+  public long stamp() {
+    return stamp;
+  }
+
+  @Override
+  public long oldestStamp() {
+    return oldest;
+  }
+
+  @Override
+  public boolean isBehindFence() {
+    return behindFence;
+  }
+
+  /** Below this, a replica may not have all that a restored branch started with. */
+  static long firstStamp(Branch branch) {
+    return Math.max(branch.getForkedAt(), branch.getSettledAt());
+  }
+}

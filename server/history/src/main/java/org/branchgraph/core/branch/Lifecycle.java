@@ -1,0 +1,284 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.core.access.TokenApi;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.Changes;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.route.LayerStates;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Liveness;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes, restores and alters branches. The catalog decides, and the branch's shards are told
+ * afterwards, since a gateway with an old copy would go on committing. Until they surely have been,
+ * a row in {@link #UNTOLD} reminds the {@link Janitor}.
+ */
+public record Lifecycle(Gateway gateway) {
+  private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+
+  /** Keyed by the branch's decimal id. */
+  static final Table<LayerState> UNTOLD = new Table<>("untold", LayerState.parser());
+
+  private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
+  private static final long CLOCK_ERROR_MILLIS = 100;
+
+  /** As a difference of stamps. */
+  static long ttl(long ttlMillis) {
+    if (ttlMillis < 0 || ttlMillis > TTL_MILLIS_MAX) {
+      throw INVALID_ARGUMENT.because("a time to live must be positive, and at most ten years");
+    }
+    return ttlMillis * Stamps.MILLISECOND;
+  }
+
+  Receipt delete(Caller caller, BranchName request, Deadline deadline) {
+    ClientChange change = gateway.change(caller, request, deadline);
+    Receipt receipt =
+        change.make(
+            update -> {
+              Branch branch =
+                  change.requireUnchanged(update, Names.require(update, request.getName()));
+              requireMortal(branch);
+              requireMayDelete(caller, branch);
+              markDeleted(update, branch);
+
+              return Receipt.newBuilder().addBranches(branch.getId());
+            });
+    log(caller, "deleted", receipt);
+    return awaitShards(receipt, deadline);
+  }
+
+  Receipt undelete(Caller caller, BranchName request, Deadline deadline) {
+    Names.check("branch", request.getName());
+    ClientChange change = gateway.change(caller, request, deadline);
+    Receipt receipt =
+        change.make(
+            update -> {
+              Names.requireFree(update, request.getName());
+              Branch branch =
+                  change.requireUnchanged(update, lastDeleted(update, request.getName()));
+              requireMayDelete(caller, branch);
+              setLife(
+                  update,
+                  branch.toBuilder().clearDeletedAt().clearExpiresAt(),
+                  LayerState.Life.LIVE);
+              return Receipt.newBuilder().addBranches(branch.getId());
+            });
+    log(caller, "undeleted", receipt);
+    return awaitShards(receipt, deadline);
+  }
+
+  /** Makes a deletion as old as can be, so that all that waits for retention to pass it goes on. */
+  Receipt purge(Caller caller, BranchName request, Deadline deadline) {
+    Names.check("branch", request.getName());
+    ClientChange change = gateway.change(caller, request, deadline);
+    Receipt receipt =
+        change.make(
+            update -> {
+              Branch branch =
+                  change.requireUnchanged(update, lastDeleted(update, request.getName()));
+              update.put(branch.toBuilder().setDeletedAt(1));
+              Figure.PURGES.set(update, Figure.PURGES.in(update) + 1);
+              return Receipt.newBuilder().addBranches(branch.getId());
+            });
+    log(caller, "purged", receipt);
+    return receipt;
+  }
+
+  private void log(Caller caller, String deed, Receipt receipt) {
+    Branch branch = gateway.catalog().view().branch(receipt.getBranches(0));
+    if (branch != null) {
+      LOG.info("User '{}' {} branch '{}'", caller.user(), deed, branch.getName());
+    }
+  }
+
+  private Branch lastDeleted(Catalog.Update update, String name) {
+    long oldest = Math.max(update.horizon(), gateway.ages().ago(update.retention()));
+    return update
+        .unguarded()
+        .branches()
+        .filter(branch -> branch.getName().equals(name) && branch.getDeletedAt() > oldest)
+        .max(Comparator.comparingLong(Branch::getDeletedAt))
+        .orElseThrow(
+            () -> NOT_FOUND.because("no branch '" + name + "' was deleted within retention"));
+  }
+
+  Receipt alter(Caller caller, AlterBranchRequest request, Deadline deadline) {
+    request.getWriters().getUsersList().forEach(TokenApi::checkUser);
+    long ttl = ttl(request.getTtlMillis());
+    ClientChange change = gateway.change(caller, request, deadline);
+    Receipt receipt =
+        change.make(
+            update -> {
+              Branch branch =
+                  change.requireUnchanged(update, Names.require(update, request.getName()));
+              Branch.Builder altered = branch.toBuilder();
+              if (request.hasTtlMillis()) {
+                requireMortal(branch);
+                requireMayDelete(caller, branch);
+                Ages.at(update, gateway.clock().now()).expireIn(ttl, altered);
+              }
+              if (request.hasWriters()) {
+                requireMayProtect(caller, branch);
+                altered.clearWriters().addAllWriters(request.getWriters().getUsersList());
+              }
+              // Nothing commits on a mirror, and its epoch belongs to its syncs.
+              if (request.hasWriters() && !branch.getMirror()) {
+                setLife(update, altered, LayerState.Life.LIVE);
+              } else {
+                update.put(altered);
+              }
+              return Receipt.newBuilder().addBranches(branch.getId());
+            });
+    return request.hasWriters() ? awaitShards(receipt, deadline) : receipt;
+  }
+
+  /** An owner who could lift any protection would be bound by none. */
+  private static void requireMayProtect(Caller caller, Branch branch) {
+    caller.requireOwnerOf(branch);
+    if (caller.role() != Caller.Role.ADMIN) {
+      caller.requireAdmittedBy(branch);
+    }
+  }
+
+  private static void requireMayDelete(Caller caller, Branch branch) {
+    caller.requireWriterOf(branch);
+    if (!branch.getOwner().isEmpty()) {
+      caller.requireOwnerOf(branch);
+    }
+  }
+
+  private static void requireMortal(Branch branch) {
+    if (branch.getName().equals(Charter.MAIN)) {
+      throw INVALID_ARGUMENT.because("the branch 'main' cannot be deleted");
+    }
+  }
+
+  public void markDeleted(Catalog.Update update, Branch branch) {
+    Branch.Builder deleted = branch.toBuilder().setDeletedAt(gateway.clock().now());
+    setLife(update, deleted, LayerState.Life.RETIRED);
+  }
+
+  public void setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {
+    long epoch = Math.max(branch.getEpoch() + 1, gateway.clock().now());
+    update.put(branch.setEpoch(epoch));
+    LayerState state =
+        LayerState.newBuilder().setLayer(branch.getId()).setLife(life).setEpoch(epoch).build();
+    update.put(UNTOLD, Integer.toString(branch.getId()), state);
+  }
+
+  Receipt awaitShards(Receipt receipt, Deadline deadline) {
+    awaitShards(
+        receipt.getBranchesList().stream()
+            .map(gateway.catalog().view()::branch)
+            .filter(Objects::nonNull)
+            .map(Branch::getName)
+            .collect(Collectors.toSet()),
+        deadline);
+    return receipt;
+  }
+
+  /**
+   * A change to these names is complete only once the shards of all their holders, former ones too,
+   * know whether they live. {@link Liveness} relies on that.
+   */
+  public void awaitShards(Set<String> names, Deadline deadline) {
+    CatalogView view = gateway.catalog().view();
+    List<Promise<Done>> calls = new ArrayList<>();
+    for (LayerState untold : view.rows(UNTOLD, "").values()) {
+      Branch branch = view.branch(untold.getLayer());
+      if (branch != null && names.contains(branch.getName())) {
+        calls.add(gateway.lane().start(() -> tell(untold, deadline)));
+      }
+    }
+    if (calls.stream().anyMatch(call -> call.settle() != null)) {
+      throw OUTCOME_UNKNOWN.because(
+          "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it");
+    }
+  }
+
+  void tell(LayerState state, Deadline deadline) {
+    CatalogView view = gateway.catalog().view();
+    if (view.branch(state.getLayer()) == null) {
+      return;
+    }
+    // Any row may have taken the place of one that told of new writers.
+    long version = view.versionOf(UNTOLD, Integer.toString(state.getLayer()));
+    LayerState news = state.toBuilder().setWritersChangedIn(version).build();
+    List<Promise<Done>> replicas = new ArrayList<>();
+    for (ReplicaStatus leader : LayerStates.tell(gateway.router(), news, deadline)) {
+      CatalogView map = gateway.catalog().view();
+      Shard shard = map.shard(leader.getShard().getId());
+      if (shard != null) {
+        for (String node : Changes.hosts(map, shard)) {
+          replicas.add(gateway.lane().start(() -> awaitReplica(node, leader, deadline)));
+        }
+        Deadline former = leaseFrom(Math.min(leader.getClock(), shard.getVacatedAt()));
+        if (!former.passed()) {
+          replicas.add(gateway.lane().start(() -> awaitFormerReplicas(former, deadline)));
+        }
+      }
+    }
+    Promise.awaitAll(replicas);
+  }
+
+  /** Waits until the replica has come as far as its leader, or is too old to serve weak reads. */
+  private void awaitReplica(String node, ReplicaStatus leader, Deadline deadline) {
+    // However long the node has been silent to others, its leader may have fed it until now.
+    Deadline lease = leaseFrom(leader.getClock());
+    int shard = leader.getShard().getId();
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    for (int tries = 0; !lease.passed(); tries++) {
+      Deadline oneTry = deadline.within(lease.millisLeft());
+      Promise<ReplicaStatus> reply =
+          gateway.router().send(node, shard, ShardCalls.STATUS, request, oneTry);
+      if (reply.settle() == null && reply.await().getAppliedIndex() >= leader.getAppliedIndex()) {
+        return;
+      }
+      deadline.backOff(tries, UNAVAILABLE.because("a replica on " + node + " is behind"));
+    }
+  }
+
+  private static void awaitFormerReplicas(Deadline lease, Deadline deadline) {
+    for (int tries = 0; !lease.passed(); tries++) {
+      deadline.backOff(tries, UNAVAILABLE.because("a replica that has left may still serve reads"));
+    }
+  }
+
+  private Deadline leaseFrom(long heard) {
+    long millis = (heard + Liveness.LEASE - gateway.clock().now()) / Stamps.MILLISECOND;
+    return gateway.lane().deadline(Math.max(0, millis + CLOCK_ERROR_MILLIS));
+  }
+}

@@ -1,0 +1,199 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Attribution;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.LayerHold;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.route.LayerStates;
+import org.branchgraph.core.sync.receive.LayerWriter;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.StagedCommit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a job's spool into its target as one commit, or leaves the target as it was. The catalog
+ * has the decision, and every step after it can be repeated by another driver.
+ */
+final class Landing {
+  /** Keyed by the request's hexadecimal id. */
+  static final Table<Ending> ENDINGS = new Table<>("merged", Ending.parser());
+
+  private final Driver driver;
+  private final Gateway gateway;
+  private final int target;
+  private final int pieceRecords;
+  private float shareCopied;
+  private @Nullable StagedCommit staged;
+
+  Landing(Driver driver, int pieceRecords) {
+    this.driver = driver;
+    this.pieceRecords = pieceRecords;
+    gateway = driver.gateway();
+    target = driver.job().getTarget();
+  }
+
+  static @Nullable Ending endingOf(CatalogView catalog, long requestId) {
+    return catalog.get(ENDINGS, Long.toHexString(requestId));
+  }
+
+  /** A stamp at or above all of the target's commits, and above any that this gave before. */
+  long latest() {
+    Branch branch = Snapshots.branch(gateway.catalog().view(), target);
+    return gateway.views().barrier(List.of(branch), driver.step());
+  }
+
+  /** Stops the target's commits. */
+  void freeze() {
+    if (driver.job().getEpoch() == 0) {
+      long epoch = latest();
+      driver.change((update, job) -> job.setEpoch(epoch));
+      tell(LayerHold.Phase.FROZEN);
+    }
+  }
+
+  void thaw() {
+    if (driver.job().getEpoch() != 0) {
+      tell(LayerHold.Phase.RELEASED);
+      driver.change((update, job) -> job.clearEpoch());
+    }
+  }
+
+  /**
+   * Gives the target's shards the spool while they still take commits, so that the freeze need not
+   * last for a copy. If they lose it, the spool is copied after all.
+   *
+   * @param last the key of a record that may still change, which is left for {@link #stageLast}
+   */
+  void stage(Spool spool, ByteString last) {
+    StagedCommit commit = gateway.transactions().stage(target, false);
+    staged = commit;
+    copy(
+        spool,
+        records ->
+            records.stream().filter(each -> !each.getKey().equals(last)).forEach(commit::write));
+    commit.flush();
+  }
+
+  void stageLast(Version record) {
+    if (staged != null) {
+      staged.write(record);
+      staged.flush();
+    }
+  }
+
+  /** Discards what was staged, unless it is part of the target by now. */
+  void unstage() {
+    if (staged != null) {
+      staged.close();
+      staged = null;
+    }
+  }
+
+  /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
+  void commit(Caller caller, MergeResult result, long settledAt) {
+    tell(LayerHold.Phase.SEALED);
+    long stamp = latest();
+    driver.change(
+        (update, job) -> {
+          Branch branch = Snapshots.branch(update, target);
+          if (branch.getDeletedAt() != 0) {
+            throw NoBranch.anyMore();
+          }
+          Revoked.guardAgainst(update, caller.token());
+          caller.requireWriterOf(branch);
+          update.put(branch.toBuilder().setReadableUntil(stamp - 1));
+          Attribution.record(update, target, stamp, job.getAuthor());
+          job.setSettledAt(settledAt)
+              .getEndingBuilder()
+              .setResult(result.toBuilder().setStamp(stamp));
+          job.setCopied(false).setStage(staged == null ? 0 : staged.id());
+        });
+  }
+
+  /** Does whatever the job has left to do, be it committed or not. */
+  void finish() {
+    long stamp = driver.job().getEnding().getResult().getStamp();
+    if (stamp != 0 && !driver.job().getCopied()) {
+      copy(stamp);
+    }
+    if (driver.job().getEpoch() != 0) {
+      tell(LayerHold.Phase.RELEASED);
+    }
+    Job job = driver.job();
+    driver.finish(
+        update -> {
+          Spool.discard(update, job.getSpool());
+          if (job.hasEnding()) {
+            Ending ending = job.getEnding().toBuilder().setAt(gateway.clock().now()).build();
+            update.put(ENDINGS, Long.toHexString(job.getRequestId()), ending);
+          }
+        });
+  }
+
+  private void copy(long stamp) {
+    driver.lease(() -> gateway.transactions().lease(stamp - 1));
+    // A target that was deleted meanwhile is finished too, since it may have forks or come back.
+    if (gateway.catalog().view().branch(target) != null) {
+      announce(gateway, driver.job(), driver.step());
+      LayerWriter pieces =
+          new LayerWriter(gateway.router(), target, driver.job().getEpoch(), stamp);
+      long stage = driver.job().getStage();
+      if (stage == 0 || !pieces.adopt(stage, driver.step())) {
+        copy(new Spool(driver, pieceRecords), records -> pieces.put(records, driver.step()));
+      }
+    }
+    // Before the release, or weak reads could stay behind later commits.
+    driver.change(
+        (update, job) -> {
+          job.setCopied(true);
+          Branch branch = update.branch(target);
+          if (branch != null) {
+            update.put(branch.toBuilder().clearReadableUntil());
+          }
+        });
+  }
+
+  private void copy(Spool spool, Consumer<List<Version>> into) {
+    shareCopied = 0;
+    driver.report(MergeProgress.Phase.WRITING, () -> shareCopied);
+    spool.copyTo(into, share -> shareCopied += (float) share);
+  }
+
+  /** Lets the target's shards serve the stamp before a decided merge. Anybody may tell them. */
+  static void announce(Gateway gateway, Job job, Deadline deadline) {
+    long stamp = job.getEnding().getResult().getStamp();
+    if (stamp != 0 && !job.getCopied()) {
+      tell(gateway, job, LayerHold.Phase.DECIDED, stamp - 1, deadline);
+    }
+  }
+
+  private void tell(LayerHold.Phase phase) {
+    tell(gateway, driver.job(), phase, 0, driver.step());
+  }
+
+  private static void tell(
+      Gateway gateway, Job job, LayerHold.Phase phase, long readableUntil, Deadline deadline) {
+    if (gateway.catalog().view().branch(job.getTarget()) != null) {
+      LayerState.Builder state = LayerState.newBuilder().setLayer(job.getTarget());
+      state
+          .getHoldBuilder()
+          .setEpoch(job.getEpoch())
+          .setPhase(phase)
+          .setReadableUntil(readableUntil);
+      LayerStates.tell(gateway.router(), state.build(), deadline);
+    }
+  }
+}

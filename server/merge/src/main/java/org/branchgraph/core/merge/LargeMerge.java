@@ -1,0 +1,301 @@
+package org.branchgraph.core.merge;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.hosting.RoomCheck;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A merge of any size. It is worked out against a snapshot while the target goes on, and the target
+ * is frozen only to make sure that its newer commits have no bearing, and to be written.
+ */
+final class LargeMerge {
+  private static final int FIBERS = 8;
+
+  /** After so many have been overtaken by the target's commits, it is frozen from the start. */
+  private static final int OPEN_ATTEMPTS = 2;
+
+  private static final int CATCH_UPS_MAX = 5;
+  private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
+
+  private final Driver driver;
+  private final Caller caller;
+  private final Gateway gateway;
+  private final MergeRequest request;
+  private final SourcePin source;
+  private final Landing landing;
+
+  /** The target's stamp up to which the outcome is known to hold. */
+  private long checked;
+
+  private LongSupplier spooledBytes = () -> 0;
+
+  LargeMerge(Driver driver, Caller caller, MergeRequest request, SourcePin source) {
+    this.driver = driver;
+    this.caller = caller;
+    this.request = request;
+    this.source = source;
+    gateway = driver.gateway();
+    landing = new Landing(driver, SmallMerge.recordsMax(request));
+  }
+
+  void run() {
+    try {
+      long mergedAt = decide() ? driver.job().getEnding().getResult().getStamp() : 0;
+      landing.finish();
+      source.release(mergedAt, driver.step());
+    } finally {
+      landing.unstage();
+      driver.stop();
+    }
+  }
+
+  /** Returns whether the source's snapshot has become a base. */
+  private boolean decide() {
+    try {
+      for (int attempts = 0; ; attempts++) {
+        if (attempts >= OPEN_ATTEMPTS) {
+          landing.freeze();
+        }
+        Merge merge = attempt();
+        if (merge != null) {
+          return merge.marks();
+        }
+        landing.thaw();
+        landing.unstage();
+      }
+    } catch (Failure failure) {
+      Failure noRoom = failure.isTransient() ? lackOfRoom() : null;
+      Failure cause = noRoom == null ? failure : noRoom;
+      boolean lasting =
+          noRoom != null
+              || (!failure.isTransient() && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN);
+      // The row settles a commit in doubt. Without an ending, the request will begin anew.
+      driver.change(
+          (update, job) -> {
+            if (!job.hasEnding() && lasting) {
+              if (noRoom != null) {
+                job.getEndingBuilder().setLackingBytes(spooledBytes.getAsLong());
+              }
+              job.getEndingBuilder().setFailure(cause.kind().name()).setReason(cause.getMessage());
+            }
+          });
+      return driver.job().getEnding().getResult().getStamp() != 0 && !driver.job().getCopied();
+    }
+  }
+
+  /** For more of the spool, or for its copy in the target, which nothing could take back. */
+  private @Nullable Failure lackOfRoom() {
+    CatalogView view = gateway.catalog().view();
+    long bytes = spooledBytes.getAsLong();
+    Failure inTarget = RoomCheck.refusal(gateway.rpc(), view, driver.job().getTarget(), bytes);
+    return inTarget != null
+        ? inTarget
+        : RoomCheck.refusal(
+            gateway.rpc(), view, driver.job().getSpool(), Math.min(bytes, Spool.BUFFER_BYTES));
+  }
+
+  /** Null if a commit on the target has spoiled the outcome. */
+  private @Nullable Merge attempt() {
+    driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
+    driver.change(
+        (update, job) -> {
+          Spool.discard(update, job.getSpool());
+          job.setSpool(Spool.create(update, gateway.lane().random()));
+        });
+    checked = landing.latest();
+    driver.lease(
+        () -> {
+          source.lease();
+          gateway.transactions().lease(checked);
+        });
+    View target = targetAt(checked);
+    Merge merge =
+        new Merge(
+            gateway,
+            request,
+            source.snapshot(),
+            Side.of(gateway, target, driver::step),
+            () -> target,
+            side -> side,
+            driver::step);
+    driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
+    Spool spool = new Spool(driver, SmallMerge.recordsMax(request));
+    spooledBytes = spool::flushedBytes;
+    MergeResult result =
+        readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
+    if (!merge.writes()) {
+      MergeResult ending = merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
+      driver.change((update, job) -> job.setCopied(true).getEndingBuilder().setResult(ending));
+      return merge;
+    }
+    long settledAt = spool.flush();
+    Failure noRoom = lackOfRoom();
+    if (noRoom != null) {
+      throw noRoom;
+    }
+    stage(spool, merge.receipt(result).getKey());
+    if (!catchUp(merge, spool)) {
+      return null;
+    }
+    MergeResult restated = merge.restated(result);
+    Version receipt = merge.receipt(restated);
+    if (!restated.equals(result)) {
+      settledAt = spool.replace(receipt);
+    }
+    stageIfPossible(() -> landing.stageLast(receipt));
+    landing.commit(caller, restated, settledAt);
+    return merge;
+  }
+
+  /** It takes room for a third copy, and gains nothing if the target is frozen already. */
+  private void stage(Spool spool, ByteString receipt) {
+    Job job = driver.job();
+    CatalogView view = gateway.catalog().view();
+    if (job.getEpoch() != 0
+        || RoomCheck.refusal(gateway.rpc(), view, job.getTarget(), 2 * spool.flushedBytes())
+            != null) {
+      return;
+    }
+    stageIfPossible(() -> landing.stage(spool, receipt));
+  }
+
+  private void stageIfPossible(Runnable staging) {
+    try {
+      staging.run();
+    } catch (Failure failure) {
+      // A shard has split, or has not heard from this node for long.
+      if (failure.kind() != Failure.Kind.CONFLICT) {
+        throw failure;
+      }
+      landing.unstage();
+    }
+  }
+
+  private static Outcome whileWanted(Merge merge, Outcome outcome) {
+    return new Outcome() {
+      @Override
+      public void write(Version version) {
+        // A dry run reads back its links too.
+        if (merge.isWanted() || (!merge.isStopped() && version.getContent().isEmpty())) {
+          outcome.write(version);
+        }
+      }
+
+      @Override
+      public void keep(ByteString key) {
+        if (merge.isWanted()) {
+          outcome.keep(key);
+        }
+      }
+
+      @Override
+      public Side written() {
+        return outcome.written();
+      }
+    };
+  }
+
+  /** Leaves the target frozen, and says whether the outcome holds for all of its commits. */
+  private boolean catchUp(Merge merge, Spool spool) {
+    for (int rounds = 0;
+        rounds < CATCH_UPS_MAX && gateway.clock().now() - checked > CAUGHT_UP;
+        rounds++) {
+      if (!holdsUntil(landing.latest(), merge, spool)) {
+        return false;
+      }
+    }
+    landing.freeze();
+    return holdsUntil(landing.latest(), merge, spool);
+  }
+
+  private boolean holdsUntil(long stamp, Merge merge, Spool spool) {
+    View later = targetAt(stamp);
+    Delta delta = new Delta(gateway, targetAt(checked), later, Part::isMerged).withRemains();
+    Predicate<ChangePage> bears =
+        page ->
+            touches(page, later, merge, spool)
+                || overfills(page, later, merge, spool)
+                || merge.cutsOffWith(page, later, spool);
+    boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));
+    checked = stamp;
+    return holds;
+  }
+
+  /** A prop that stays in conflict has no bearing, unless the merge rests on all of its entity. */
+  private static boolean touches(ChangePage page, View later, Merge merge, Spool spool) {
+    List<Span> affected = page.list().stream().flatMap(LargeMerge::affected).distinct().toList();
+    if (!spool.touches(affected)) {
+      return false;
+    }
+    List<ByteString> props =
+        page.list().stream().filter(each -> each.part() == Part.PROP).map(Change::key).toList();
+    Set<Span> settled =
+        merge.lastingDisputes(spool.touched(props), later).stream().map(Spans::of).collect(toSet());
+    return spool.touches(affected.stream().filter(span -> !settled.contains(span)).toList());
+  }
+
+  /** Each side's props may be within the limits, and not both together. */
+  private static boolean overfills(ChangePage page, View later, Merge merge, Spool spool) {
+    List<String> grown =
+        page.list().stream()
+            .filter(
+                change ->
+                    change.part() == Part.PROP && size(change.after()) > size(change.before()))
+            .map(change -> Keys.entity(change.key()))
+            .distinct()
+            .toList();
+    return spool.touches(Lists.transform(grown, Entities::body))
+        && merge.overfillsAny(grown, later, spool);
+  }
+
+  private static int size(@Nullable ByteString value) {
+    return value == null ? 0 : value.size();
+  }
+
+  /** A header bears on all of its entity's records, and each of them on the header. */
+  private static Stream<Span> affected(Change change) {
+    String id = Keys.entity(change.key());
+    return change.part() == Part.HEADER
+        ? Stream.of(Spans.entity(id, Part.HEADER, Part.IN))
+        : Stream.of(Spans.of(Keys.header(id)), Spans.of(change.key()));
+  }
+
+  private <T> T readingTarget(Supplier<T> work) {
+    T result = work.get();
+    Snapshot read = Snapshots.of(driver.job().getTarget(), checked);
+    return new Snapshots(gateway).reading(List.of(read), driver.step(), catalog -> result);
+  }
+
+  private View targetAt(long stamp) {
+    return Snapshots.view(gateway.catalog().view(), Snapshots.of(driver.job().getTarget(), stamp));
+  }
+}

@@ -1,0 +1,436 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.Selector;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.PropsSize;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.sync.lineage.GlobalBranch;
+import org.branchgraph.core.sync.lineage.Markers;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/** Works out one merge, from a snapshot of the source into one of the target. */
+final class Merge {
+  private static final int PAGE_RECORDS_MAX = 2500;
+  private static final int PAGE_BYTES = 4 << 20;
+  private static final int COPIES = 5;
+
+  /** A small change can bring a large entity with it, so pages start small. */
+  private static final int FIRST_PAGE_RECORDS = 64;
+
+  private final Gateway gateway;
+  private final MergeRequest request;
+  private final Snapshot from;
+  private final Supplier<Deadline> deadline;
+  private final Side target;
+  private final Supplier<View> targetRead;
+  private final UnaryOperator<Side> checked;
+  private final Uncollected uncollected;
+  private final Conflicts conflicts = new Conflicts();
+  private final Set<String> sourcesAlone = new LinkedHashSet<>();
+  private boolean sourceHasCommits;
+  private int basesCount = 1;
+  private long hashesDone;
+  private @Nullable MergeResult earlier;
+
+  private @Nullable Disputes disputes;
+
+  /** Set if the merge removes a link or releases an entity. */
+  private @Nullable Sides cutting;
+
+  /**
+   * @param targetRead the snapshot at which the target has been read so far
+   * @param checked has the commit check what a side reads of the target
+   * @param deadline each read may take until the next that is supplied
+   */
+  Merge(
+      Gateway gateway,
+      MergeRequest request,
+      Snapshot from,
+      Side target,
+      Supplier<View> targetRead,
+      UnaryOperator<Side> checked,
+      Supplier<Deadline> deadline) {
+    this.gateway = gateway;
+    this.request = request;
+    this.from = from;
+    this.target = target;
+    this.targetRead = targetRead;
+    this.checked = checked;
+    uncollected = new Uncollected(gateway);
+    this.deadline = deadline;
+  }
+
+  /** Whether this request has been merged before, so that the result has its stamp already. */
+  boolean isRepeat() {
+    return earlier != null;
+  }
+
+  boolean isStopped() {
+    return conflicts.any() && request.getPrefer() == MergeRequest.Side.NEITHER;
+  }
+
+  /** Whether the outcome is to be committed. */
+  boolean isWanted() {
+    return !isRepeat() && !isStopped() && !request.getDryRun();
+  }
+
+  /** Whether committing makes the source's snapshot the base of later merges. */
+  boolean marks() {
+    return writes() && !isLimited();
+  }
+
+  boolean writes() {
+    return isWanted() && sourceHasCommits;
+  }
+
+  private boolean isLimited() {
+    return !Selector.takesAll(request.getOnly());
+  }
+
+  float shareDone() {
+    return Math.min(1, (float) hashesDone / Spans.HASHES / basesCount);
+  }
+
+  /**
+   * Returns the result, which has no stamp unless it is a repeat.
+   *
+   * @param targetView asked for once the target has been read
+   * @param fibers how many may read the target at once
+   */
+  MergeResult decide(Supplier<View> targetView, int fibers, Outcome outcome) {
+    View source = Snapshots.view(gateway.catalog().view(), from);
+    Receipts receipts = new Receipts(target, from.getBranch());
+    earlier = receipts.find(request.getRequestId());
+    if (earlier != null) {
+      return earlier;
+    }
+    View into = targetView.get();
+    Ancestry ancestry = new Ancestry(gateway, deadline);
+    Map<GlobalBranch, Long> offered =
+        ancestry.beyond(source, ancestry.held(into, target, ancestry.descent(source).keySet()));
+    Map<GlobalBranch, Long> held = ancestry.held(into, target, offered.keySet());
+    offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
+    List<View> bases =
+        new MergeBase(
+                ancestry, gateway.catalog().refresh(deadline.get()), source, offered, into, held)
+            .find(request);
+    long exchangedUntil =
+        request.getFromForkPoint()
+            ? Math.max(
+                ancestry.lastMerge(source, Side.of(gateway, source, deadline), offered.keySet()),
+                ancestry.lastMerge(into, target, offered.keySet()))
+            : 0;
+    Edits edits = compare(source, bases, exchangedUntil, fibers, outcome);
+    // Commits that cancel out count too, since another branch may have taken only the first.
+    sourceHasCommits = sourceHasCommits || (isWanted() && ancestry.addsCommits(source, held));
+    List<Snapshot> read = new ArrayList<>(List.of(from));
+    bases.stream()
+        .filter(base -> !base.layers().isEmpty())
+        .forEach(base -> read.add(Snapshots.of(base.top().id(), base.stamp())));
+    new Snapshots(gateway).reading(read, deadline.get(), catalog -> catalog);
+
+    MergeResult.Builder result = conflicts.result();
+    if (!isStopped()) {
+      result.setEntities(edits.entities()).setLinks(edits.links());
+    }
+    if (marks()) {
+      offered.forEach(
+          (branch, stamp) -> {
+            if (stamp > held.getOrDefault(branch, 0L)) {
+              outcome.write(Markers.of(branch.at(stamp)));
+            }
+          });
+    }
+    if (writes()) {
+      receipts
+          .issue(request.getRequestId(), result.build(), gateway.ages())
+          .forEach(outcome::write);
+    }
+    return result.build();
+  }
+
+  /** Whether the target's later changes, together with the outcome, cut off what both reach. */
+  boolean cutsOffWith(ChangePage changes, View later, Outcome outcome) {
+    return cutting != null
+        && searchCuts(
+            cutting.withTarget(side(() -> later)), outcome, cuts -> cuts.mayLoseBy(changes));
+  }
+
+  /** See {@link Disputes#lasting}. */
+  Set<ByteString> lastingDisputes(Set<ByteString> props, View later) {
+    return disputes == null ? Set.of() : disputes.lasting(props, side(() -> later));
+  }
+
+  /** The result, with the values that its disputes have come to. */
+  MergeResult restated(MergeResult result) {
+    return result.toBuilder()
+        .clearConflicts()
+        .addAllConflicts(conflicts.result().getConflictsList())
+        .build();
+  }
+
+  Version receipt(MergeResult result) {
+    return Receipts.of(from.getBranch(), request.getRequestId(), result);
+  }
+
+  /** Whether any of the entities would have too many props, with the outcome on a later target. */
+  boolean overfillsAny(List<String> ids, View later, Outcome outcome) {
+    return Iterators.any(
+        side(() -> later).under(outcome.written()).states(ids),
+        state ->
+            state != null
+                && (state.getSummarized() || !Limits.fit(PropsSize.of(state.getPropsList()))));
+  }
+
+  /**
+   * What both sides reach from the root must stay so, even if it is kept. Only where something is
+   * not can it matter what the kept entities reach.
+   *
+   * @return whether a search has returned true, after which there is no other
+   */
+  private boolean searchCuts(Sides sides, Outcome outcome, Predicate<Cuts> search) {
+    for (Reach.Roots roots : List.of(Reach.Roots.ROOT, Reach.Roots.ROOT_AND_KEPT)) {
+      try (Memory memory = new Memory(gateway.heap())) {
+        Cuts cuts = new Cuts(sides, outcome.written(), roots, sourcesAlone, memory);
+        if (search.test(cuts)) {
+          return true;
+        } else if (!cuts.anyCut()) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Each is read when it is wanted. */
+  static Stream<ChangePage> pages(Delta delta, Supplier<Deadline> deadline) {
+    Function<ByteString, ChangePage> from =
+        key ->
+            delta.page(Spans.between(key, Spans.all().getTo()), PAGE_RECORDS_MAX, deadline.get());
+    return Stream.iterate(
+        from.apply(Spans.all().getFrom()),
+        Objects::nonNull,
+        page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
+  }
+
+  private boolean bringsOldImports(View source, List<View> bases) {
+    return source.withUnkeptImports(gateway.catalog().view()).stream()
+        .anyMatch(
+            old ->
+                bases.stream()
+                    .flatMap(base -> base.layers().stream())
+                    .noneMatch(held -> held.id() == old.id() && held.stamp() >= old.stamp()));
+  }
+
+  /** The sides may have exchanged changes that the bases lack until that stamp. */
+  private Edits compare(
+      View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
+    basesCount = views.size();
+    uncollected.ignore(bygones(source, views)::among);
+    Absences inSource = absences(side(() -> source), () -> source, views);
+    Absences inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
+    boolean lackMarks =
+        views.stream()
+            .anyMatch(view -> !view.withUnkeptImports(gateway.catalog().view()).isEmpty());
+    Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
+    Sides sides =
+        new Sides(bases, inSource.side(), inTarget.side(), inSource, inTarget, request.getPrefer());
+    disputes = new Disputes(sides, conflicts);
+    Edits edits = new Edits(outcome);
+    Picks picks = Picks.of(request.getOnly(), sides);
+    View forkPoint = views.getFirst();
+    if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
+      Doubts doubts =
+          new Doubts(stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
+      page(
+          new Difference(gateway, targetRead.get(), source, uncollected),
+          Spans.all(),
+          differences -> doubts.list(picks.among(differences), conflicts));
+      hashesDone = 0;
+    }
+    try (Memory memory = new Memory(gateway.heap())) {
+      ThreeWay threeWay =
+          new ThreeWay(sides, picks, conflicts, edits, memory, bringsOldImports(source, views));
+      List<Version> formerLinks = new ArrayList<>();
+      for (int i = 0; i < views.size(); i++) {
+        int base = i;
+        Difference difference =
+            new Difference(gateway, views.get(base), source, uncollected)
+                .onFormerLinks(
+                    link -> {
+                      memory.take(link.getSerializedSize());
+                      formerLinks.add(Records.detached(link));
+                    });
+        pageAll(
+            difference,
+            fibers,
+            changes -> {
+              sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
+              threeWay.decide(picks.among(inSource.byUsers(bases.sinceAll(base, changes))));
+            });
+      }
+      threeWay.finish(outcome);
+      Side live = Side.of(gateway, source, deadline);
+      if (uncollected.metReturn() && !isStopped()) {
+        Side inStore = checked.apply(stored(targetRead));
+        Repeats repeats = new Repeats(sides, live, target, inStore, outcome.written(), edits);
+        for (View base : views) {
+          pageAll(
+              new Difference(gateway, base, source),
+              1,
+              changes -> repeats.carry(picks.among(changes)));
+        }
+      }
+      if (edits.cuts() > 0 && !isStopped()) {
+        cutting = sides;
+        settleCuts(sides, views.getFirst(), edits, outcome);
+      }
+      boolean filled = inSource.hasFilled() || inTarget.hasFilled();
+      // An entity that a limited merge brings back may have links to others that it does not.
+      if (!isStopped() && (uncollected.metRemains() || filled || isLimited())) {
+        Revival revival = new Revival(sides, live, stored(() -> source), target, edits, memory);
+        revival.settle(outcome);
+        revival.handOn(isLimited() ? List.of() : formerLinks, outcome.written());
+      }
+    }
+    return edits;
+  }
+
+  private Bygones bygones(View source, List<View> bases) {
+    Ancestry ancestry = new Ancestry(gateway, deadline);
+    View into = targetRead.get();
+    Side ours = stored(() -> source);
+    Side theirs = stored(targetRead);
+    Map<Side, Boolean> inCommon = new HashMap<>();
+    return new Bygones(
+        bases.stream().map(view -> stored(() -> view)).toList(),
+        ours,
+        theirs,
+        ancestry.partedAt(Stream.concat(bases.stream(), Stream.of(source, into)).toList()),
+        side -> {
+          // Reading waits, and so cannot be done inside the map.
+          if (!inCommon.containsKey(side)) {
+            View other = side.equals(ours) ? into : source;
+            inCommon.put(
+                side, ancestry.holdsAllMergedBy(side, other, Side.of(gateway, other, deadline)));
+          }
+          return inCommon.getOrDefault(side, false);
+        });
+  }
+
+  private Absences absences(Side side, Supplier<View> view, List<View> bases) {
+    Absences.Trust trust =
+        Absences.Trust.of(gateway.catalog().view(), view.get(), bases, gateway.clock().now());
+    return new Absences(
+        side,
+        stored(view),
+        side(bases::getFirst),
+        trust.forgotten().stream().map(each -> stored(() -> each)).toList(),
+        trust);
+  }
+
+  private void settleCuts(Sides sides, View base, Edits edits, Outcome outcome) {
+    Iterable<ChangePage> targetChanges =
+        () ->
+            pages(new Delta(gateway, base, targetRead.get(), Part::isOwned).withRemains(), deadline)
+                .iterator();
+    // Settling a conflict, or a limit, may have dropped a link that the source added.
+    boolean settled = conflicts.any() || isLimited();
+    searchCuts(
+        sides,
+        outcome,
+        cuts -> {
+          cuts.find(edits.cuts(), settled ? null : targetChanges, outcome::expectLongSearch);
+          cuts.lost().forEach(conflicts::unreachable);
+          if (!isStopped()) {
+            cuts.mend(edits);
+          }
+          return isStopped();
+        });
+  }
+
+  /** Hands over the source's changes. */
+  private void pageAll(Difference difference, int fibers, Consumer<Difference.Slice> decide) {
+    Parallel.forEach(
+        gateway.lane(), Slices.of(fibers), fibers, span -> page(difference, span, decide));
+  }
+
+  private void page(Difference difference, Span whole, Consumer<Difference.Slice> decide) {
+    int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
+    int records = Math.min(FIRST_PAGE_RECORDS, most);
+    for (Span span = whole; span != null; ) {
+      Difference.Slice changes;
+      try (Account account = gateway.heap().open()) {
+        Deadline paid = deadline.get().chargedTo(account);
+        changes = difference.page(span, records, paid);
+        account.cover(weightOfDeciding(changes), paid);
+        decide.accept(changes);
+      }
+      long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
+      records =
+          Math.clamp(Math.min(4L * records, (long) records * PAGE_BYTES / (bytes + 1)), 1, most);
+      Page page = Pages.EMPTY.resumingAt(changes.resume());
+      hashesDone += Slices.hashes(Spans.covered(span, page));
+      span = Spans.after(span, page);
+    }
+  }
+
+  /** The states of all three sides are held, while props and contents are copied one by one. */
+  private static long weightOfDeciding(Difference.Slice changes) {
+    long states = 0;
+    long largest = 0;
+    for (EntityChange change : changes.entities()) {
+      EntityState after = change.getAfter();
+      states += 3 * Math.max(Entities.weight(change.getBefore()), Entities.weight(after));
+      largest = Math.max(largest, Math.max(after.getSerializedSize(), after.getContentSize()));
+    }
+    return states + COPIES * largest;
+  }
+
+  private Side side(Supplier<View> view) {
+    return (spans, limit, content) ->
+        uncollected.read(view.get(), spans, limit, content, deadline.get());
+  }
+
+  private Side stored(Supplier<View> view) {
+    return (spans, limit, content) ->
+        gateway.reader().readStored(view.get(), spans, limit, content, deadline.get());
+  }
+}

@@ -1,0 +1,259 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Iterables;
+import java.util.Optional;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.hosting.RoomCheck;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.transaction.Gateway;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves merges: a small one within the call, and a large one as a job that any node reports on.
+ */
+public final class MergeApi {
+  private static final Logger LOG = LoggerFactory.getLogger(MergeApi.class);
+  private static final int WAITING_MAX = 64;
+  private static final long POLL_MILLIS = 25;
+  private static final long REPORT_MILLIS = 1000;
+
+  /** Every node holds the row, and thousands of merges may be stopped within its lifetime. */
+  private static final int CONFLICTS_RECORDED_MAX = 100;
+
+  private final Gateway gateway;
+
+  /** These bound the memory that a lane's merges take. */
+  private final Gate smallMerges = new Gate(1, WAITING_MAX);
+
+  private final Gate largeMerges = Gate.oneAtATime();
+
+  private MergeApi(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public static void register(Api api, Gateway gateway) {
+    api.serve(MergesGrpc.getMergeMethod(), Caller.Role.WRITER, new MergeApi(gateway)::mergeAndLog);
+  }
+
+  private MergeResult mergeAndLog(Caller caller, MergeRequest request, Deadline deadline) {
+    MergeResult result = merge(caller, request, deadline);
+    if (result.getStamp() != 0) {
+      CatalogView catalog = gateway.catalog().view();
+      LOG.info(
+          "User '{}' merged '{}' into '{}' at {}: {} entities and {} links",
+          caller.user(),
+          catalog.nameOf(request.getSource()),
+          catalog.nameOf(request.getTarget()),
+          result.getStamp(),
+          result.getEntities(),
+          result.getLinks());
+    }
+    return result;
+  }
+
+  private MergeResult merge(Caller caller, MergeRequest request, Deadline deadline) {
+    if (request.getRequestId() != 0) {
+      return advance(caller, request, deadline);
+    }
+    // A caller that gives no id cannot ask again, so it is kept waiting.
+    MergeRequest named =
+        request.toBuilder().setRequestId(gateway.lane().random().nextLong()).build();
+    MergeResult result = advance(caller, named, deadline);
+    while (result.hasProgress()) {
+      if (deadline.millisLeft() < REPORT_MILLIS) {
+        throw OUTCOME_UNKNOWN.because("the merge is still under way; run it again to wait for it");
+      }
+      result = advance(caller, named, deadline);
+    }
+    return result;
+  }
+
+  private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
+    Branch target;
+    try {
+      target = gateway.views().branch(request.getTarget(), deadline);
+    } catch (Failure failure) {
+      if (failure.kind() != NOT_FOUND || !hasBegun(request.getRequestId())) {
+        throw failure;
+      }
+      // It may have committed before the deletion, and forks of the target then hold it.
+      return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
+    }
+    forgetPastLackOfRoom(request.getRequestId(), target, deadline);
+    CatalogView catalog = gateway.catalog().view();
+    Job job = Driver.jobOn(catalog, target.getId());
+    boolean begun = jobOf(catalog, request.getRequestId()).isPresent();
+    // A held target could not take a small merge either.
+    boolean held = job != null && job.getEpoch() != 0;
+    boolean ended = Landing.endingOf(catalog, request.getRequestId()) != null;
+    // A job answers for itself, since it may have committed before the right was taken away.
+    if (!begun && !ended) {
+      caller.requireWriterOf(target);
+    }
+    if (!begun && !held && !ended) {
+      Branch source = gateway.views().branch(request.getSource(), deadline);
+      check(request, source, target);
+      Optional<MergeResult> result =
+          smallMerges.pass(deadline, () -> begin(caller, request, source, target, deadline));
+      if (result.isPresent()) {
+        return result.get();
+      }
+    } else if (!ended && !gateway.catalog().isInReach()) {
+      // Never from the call that began the job, whose caller must learn that it is under way.
+      throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
+    }
+    return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
+  }
+
+  private boolean hasBegun(long requestId) {
+    CatalogView catalog = gateway.catalog().view();
+    return Landing.endingOf(catalog, requestId) != null || jobOf(catalog, requestId).isPresent();
+  }
+
+  private static Optional<Job> jobOf(CatalogView catalog, long requestId) {
+    return catalog.rows(Driver.JOBS, "").values().stream()
+        .filter(job -> job.getRequestId() == requestId)
+        .findAny();
+  }
+
+  private void forgetPastLackOfRoom(long requestId, Branch target, Deadline deadline) {
+    CatalogView catalog = gateway.catalog().view();
+    Ending ending = Landing.endingOf(catalog, requestId);
+    if (ending != null
+        && ending.hasLackingBytes()
+        && RoomCheck.refusal(gateway.rpc(), catalog, target.getId(), ending.getLackingBytes())
+            == null) {
+      gateway
+          .catalog()
+          .change(
+              deadline,
+              update -> {
+                if (ending.equals(Landing.endingOf(update, requestId))) {
+                  update.remove(Landing.ENDINGS, Long.toHexString(requestId));
+                }
+              });
+    }
+  }
+
+  private static void check(MergeRequest request, Branch source, Branch target) {
+    if (request.getPrefer() == MergeRequest.Side.UNRECOGNIZED) {
+      throw INVALID_ARGUMENT.because("prefer the source, the target or neither");
+    } else if (source.getId() == target.getId()) {
+      throw INVALID_ARGUMENT.because("a branch cannot be merged into itself");
+    } else if (target.getMirror()) {
+      throw INVALID_ARGUMENT.because(
+          "'" + target.getName() + "' is a read-only mirror; fork it, and merge into the fork");
+    }
+  }
+
+  /** Empty if the merge is large and has been begun, or if it has to wait for another. */
+  private Optional<MergeResult> begin(
+      Caller caller, MergeRequest request, Branch source, Branch target, Deadline deadline) {
+    SourcePin from = new SourcePin(gateway, source, target, deadline);
+    // The caller may have had its answer from another node, and changed the source since.
+    if (deadline.abandoned().getAsBoolean()) {
+      throw UNAVAILABLE.because("the caller left before the merge began");
+    }
+    if (!request.getDryRun() && !from.pin(deadline)) {
+      return Optional.empty();
+    }
+    Optional<MergeResult> result =
+        new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
+    if (result.isEmpty()) {
+      Driver.claim(
+              gateway,
+              deadline,
+              update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
+          .ifPresentOrElse(
+              driver -> start(new LargeMerge(driver, caller, request, from)),
+              () -> from.release(0, deadline));
+    }
+    return result.filter(
+        each -> !isStopped(request, each) || recordStop(request, target, each, deadline));
+  }
+
+  private static boolean isStopped(MergeRequest request, MergeResult result) {
+    return !request.getDryRun()
+        && request.getPrefer() == MergeRequest.Side.NEITHER
+        && result.getConflictCount() > 0;
+  }
+
+  /**
+   * Keeps another copy of the request, as on a node that is frozen, from merging once the conflicts
+   * are gone. False if such a copy has got further, and so has the say.
+   */
+  private boolean recordStop(
+      MergeRequest request, Branch target, MergeResult result, Deadline deadline) {
+    MergeResult.Builder brief =
+        result.toBuilder()
+            .clearConflicts()
+            .addAllConflicts(Iterables.limit(result.getConflictsList(), CONFLICTS_RECORDED_MAX));
+    Ending ending = Ending.newBuilder().setResult(brief).setAt(gateway.clock().now()).build();
+    long id = request.getRequestId();
+    return gateway
+        .catalog()
+        .update(
+            deadline,
+            update -> {
+              Job job = Driver.jobOn(update, target.getId());
+              boolean first =
+                  Landing.endingOf(update, id) == null && (job == null || job.getRequestId() != id);
+              if (first) {
+                update.put(Landing.ENDINGS, Long.toHexString(id), ending);
+              }
+              return first;
+            });
+  }
+
+  private static Optional<Job.Builder> newJob(
+      CatalogView catalog, Caller caller, MergeRequest request, Branch target) {
+    return Driver.jobOn(catalog, target.getId()) == null
+            && Landing.endingOf(catalog, request.getRequestId()) == null
+        ? Optional.of(
+            Job.newBuilder()
+                .setTarget(target.getId())
+                .setRequestId(request.getRequestId())
+                .setAuthor((int) caller.token()))
+        : Optional.empty();
+  }
+
+  private void start(LargeMerge merge) {
+    gateway.lane().spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
+  }
+
+  /** How the request's job has ended, or else by the deadline how far it is. */
+  private MergeResult follow(long requestId, Deadline deadline) {
+    while (true) {
+      CatalogView catalog = gateway.catalog().view();
+      Ending ending = Landing.endingOf(catalog, requestId);
+      if (ending != null && ending.hasResult()) {
+        return ending.getResult();
+      } else if (ending != null) {
+        throw Failure.Kind.valueOf(ending.getFailure()).because(ending.getReason());
+      } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {
+        return MergeResult.newBuilder()
+            .setProgress(
+                jobOf(catalog, requestId)
+                    .map(Job::getProgress)
+                    .orElse(MergeProgress.getDefaultInstance()))
+            .build();
+      }
+      gateway.lane().sleep(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+
+/**
+ * Keeps a shard from filling the disks that its majority needs. It knows only of the nodes that
+ * have little room left, and so costs nothing while there are none. Thread-safe.
+ */
+public final class Headroom {
+  /** What is written goes to the log, and then to the store. */
+  private static final int COPIES = 2;
+
+  /** The spare bytes fall with each write that is let through, until the node reports again. */
+  private record Account(AtomicLong spareBytes, long reserveBytes) {}
+
+  private final Map<String, Account> accounts = new ConcurrentHashMap<>();
+
+  public void note(String node, long spareBytes, long reserveBytes) {
+    accounts.put(node, new Account(new AtomicLong(spareBytes), reserveBytes));
+  }
+
+  public void forget(String node) {
+    accounts.remove(node);
+  }
+
+  void admit(ReplicatedLog log, CommitRequest commit) {
+    if (!accounts.isEmpty()) {
+      boolean grows =
+          addsData(Writes.of(commit))
+              || commit.getOperationsList().stream().anyMatch(each -> each.getAmountsCount() > 0);
+      admit(log, commit.getSerializedSize(), grows);
+    }
+  }
+
+  /**
+   * The pieces of a commit that is decided hold up their branch, so they rank with deletions.
+   * Pruning, which puts only traces in place of what it removes, is what makes room, and is never
+   * refused.
+   */
+  void admit(ReplicatedLog log, Upkeep upkeep) {
+    Rewrite rewrite = upkeep.getRewrite();
+    if (!accounts.isEmpty()
+        && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
+            || upkeep.getStaging().getWritesCount() > 0)) {
+      admit(log, upkeep.getSerializedSize(), upkeep.hasRewrite() && rewrite.getPieceOf() == 0);
+    }
+  }
+
+  /** Whether a stage may store its next piece, which ranks with deletions too. */
+  public boolean admitsDrain(ReplicatedLog log, LongSupplier bytes) {
+    return accounts.isEmpty() || take(log, bytes.getAsLong(), false).isEmpty();
+  }
+
+  private static boolean addsData(Writes writes) {
+    PageCursor write = writes.cursor();
+    while (write.valid() && (!write.isLive() || write.part().isCollectors())) {
+      write.next();
+    }
+    return write.valid();
+  }
+
+  private void admit(ReplicatedLog log, long bytes, boolean grows) {
+    List<Member> full = take(log, bytes, grows);
+    if (!full.isEmpty()) {
+      throw UNAVAILABLE.because(
+          "the disks of %s are full; free or add space, see `branchgraph status`"
+              .formatted(full.stream().map(Member::getNode).toList()));
+    }
+  }
+
+  /**
+   * Takes the room, or else returns the members that lack it. A full disk in the minority stops no
+   * commit, any more than a dead node does.
+   */
+  private List<Member> take(ReplicatedLog log, long bytes, boolean grows) {
+    List<Member> members = log.members();
+    List<Member> full = new ArrayList<>(members);
+    full.removeIf(member -> hasRoom(member, COPIES * bytes, grows));
+    if (!full.isEmpty()) {
+      List<Member> lagging = log.lagging();
+      long fit = members.stream().filter(m -> !full.contains(m) && !lagging.contains(m)).count();
+      if (2 * fit <= members.size()) {
+        return full;
+      }
+    }
+    for (Member member : members) {
+      Account account = accounts.get(member.getNode());
+      if (account != null) {
+        account.spareBytes().addAndGet(-COPIES * bytes);
+      }
+    }
+    return List.of();
+  }
+
+  /** What adds no data may use half of the reserve. */
+  private boolean hasRoom(Member member, long bytes, boolean grows) {
+    Account account = accounts.get(member.getNode());
+    return account == null
+        || bytes <= account.spareBytes().get() + (grows ? 0 : account.reserveBytes() / 2);
+  }
+}

@@ -1,0 +1,480 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.cache.RecentPast;
+import org.branchgraph.core.shard.cache.RowCache;
+import org.branchgraph.core.shard.cache.Rows;
+import org.branchgraph.core.shard.leader.Leader;
+import org.branchgraph.core.shard.leader.Proposer;
+import org.branchgraph.core.shard.read.ReplicaReads;
+import org.branchgraph.core.shard.read.TypeIndex;
+import org.branchgraph.core.shard.state.Changes;
+import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.Journal;
+import org.branchgraph.core.shard.state.Locks;
+import org.branchgraph.core.shard.state.MetaKeys;
+import org.branchgraph.core.shard.state.ShardState;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of one shard. It lives on one lane. */
+public final class Replica implements StateMachine {
+  private static final long REPLAY_MILLIS = 4000;
+  private static final long LAST_ENTRY_MILLIS = 200;
+  private static final long START_POLL_MILLIS = 10;
+  private static final long SHORT_SEARCH_MAX = 30 * Stamps.SECOND;
+
+  public final Lane lane;
+  public final Store store;
+  public final Locks locks = new Locks();
+  public final ShardState state;
+  public final Rows rows;
+  public final Headroom headroom;
+  public final LongConsumer tokenCheck;
+  public final TypeIndex types = new TypeIndex(this);
+
+  private final int id;
+  private final Clock clock;
+  private final Replicas.Listener listener;
+
+  private final Journal journal;
+
+  /** Apart, so that a search of hours does not hold up the others. */
+  private final Batcher<Journal.Search, ListMultimap<Journal.Search, Decision>> shortSearches;
+
+  private final Batcher<Journal.Search, ListMultimap<Journal.Search, Decision>> longSearches;
+  private final ReplicaReads reads = new ReplicaReads(this);
+  private final Load load = new Load();
+  private @Nullable ReplicatedLog log;
+  private @Nullable Leader leader;
+  private @Nullable String leadingNode;
+
+  /** The term in which it is elected but does not lead yet; else 0. */
+  private long electedFor;
+
+  private final long openedNanos;
+  private Runnable elected = () -> {};
+  private int restores;
+
+  private final StampLeads leads = new StampLeads();
+
+  Replica(
+      int id,
+      Lane lane,
+      Store store,
+      Clock clock,
+      Replicas.Listener listener,
+      RowCache cache,
+      RecentPast past,
+      Headroom headroom,
+      LongConsumer tokenCheck) {
+    this.id = id;
+    this.lane = lane;
+    this.store = store;
+    this.clock = clock;
+    this.listener = listener;
+    this.headroom = headroom;
+    this.tokenCheck = tokenCheck;
+    openedNanos = lane.nanos();
+    rows = new Rows(this, cache, past);
+    MetaKeys keys = new MetaKeys(id);
+    Journal stored = new Journal(store, keys);
+    journal = stored;
+    Function<List<Journal.Search>, ListMultimap<Journal.Search, Decision>> search =
+        asked -> lane.offload(() -> stored.outcomes(asked)).await();
+    shortSearches = new Batcher<>(lane, search);
+    longSearches = new Batcher<>(lane, search);
+    state = new ShardState(store, keys, locks, () -> log == null ? 0 : log.closedAtRest());
+    state.load();
+  }
+
+  /** Writes the state from which a new cluster's shard starts. Flush before opening it. */
+  public static void found(Store store, Shard shard, int layer, Version first) {
+    long stamp = shard.getBornAt();
+    Batch batch = new Batch();
+    ShardState.found(
+        batch, Progress.newBuilder().setShard(shard).setClosed(stamp).setCeiling(stamp));
+    long position = Keys.position(layer, first.getKey());
+    if (holds(shard, position)) {
+      StoredValues.put(batch, layer, first, stamp);
+    }
+    store.write(batch);
+  }
+
+  /** The shards that the store has state of, as they are now. */
+  public static List<Shard> stored(Store store) {
+    List<Shard> shards = new ArrayList<>();
+    byte[] end = KeyRange.ofGroup(KeyRange.NODE_GROUP).from();
+    try (Cursor cursor = store.scan(new KeyRange(Column.META, KeyRange.ofGroup(1).from(), end))) {
+      while (cursor.valid()) {
+        int id = Ints.fromByteArray(cursor.key());
+        byte[] progress = store.get(Column.META, new MetaKeys(id).progress());
+        if (progress != null) {
+          shards.add(Protos.parse(Progress.parser(), progress).getShard());
+        }
+        cursor.seek(KeyRange.ofGroup(id).to());
+      }
+    }
+    return shards;
+  }
+
+  void start(Function<Replica, ReplicatedLog> opener, Runnable whenElected) {
+    elected = whenElected;
+    log = opener.apply(this);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** False until a new member has its snapshot; it then holds no position. */
+  public boolean hasState() {
+    return appliedIndex() > 0;
+  }
+
+  /** Its present range. The members are those that founded it. */
+  public Shard shard() {
+    return state.progress().getShard();
+  }
+
+  public ReplicatedLog log() {
+    return Invariants.present(log, "an open log");
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  /** Waits until the member has been told to take over. */
+  public void handOver(Member successor) {
+    Proposer proposer = requireLeader().proposer;
+    proposer.yielding(
+        () -> {
+          // The log takes no entry during the transfer. Without this one the successor only starts
+          // later.
+          proposer.nextEntry().endsBy(lane.deadline(LAST_ENTRY_MILLIS));
+          log().transferLeadership(successor).await();
+        });
+  }
+
+  public Horizon horizon() {
+    return state.progress().getHorizon();
+  }
+
+  public long era() {
+    return state.progress().getEra();
+  }
+
+  /** No commit of an earlier era lies above it. */
+  public long eraStart() {
+    return state.progress().getEraStart();
+  }
+
+  public Load load() {
+    return load;
+  }
+
+  public ReplicaStatus status(int layer) {
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setShard(shard())
+            .setSafe(state.safe(layer))
+            .setEra(era())
+            .setEraStart(eraStart())
+            .setAppliedIndex(appliedIndex());
+    if (leader != null) {
+      status.setTerm(leader.proposer.term()).setClock(leader.proposer.now());
+    } else if (leadingNode != null) {
+      status.setLeader(leadingNode);
+    }
+    return status.build();
+  }
+
+  public ReplicaReads reads() {
+    return reads;
+  }
+
+  /**
+   * Waits until the store holds every version of the span up to the stamp. Whoever then scans it
+   * off the lane must call this again afterwards, to be sure that the replica was still there.
+   */
+  public void awaitReadable(int layer, Span span, long stamp, boolean pinned) {
+
+    reads.awaitSettled(layer, List.of(span), stamp);
+    reads.requireReadable(layer, List.of(span), stamp, pinned);
+  }
+
+  /**
+   * The sorted hashes of at least the layer's entities that commits (not rewrites) have changed
+   * above the stamp; null if the journal does not reach back that far. Waits.
+   */
+  public long @Nullable [] changedHashes(int layer, long since) {
+    int before = restores;
+    long[] hashes = lane.offload(() -> journal.changedHashes(layer, since)).await();
+    boolean complete = since >= Math.max(shard().getBornAt(), horizon().getJournal());
+    return complete && hasState() && before == restores ? hashes : null;
+  }
+
+  /**
+   * Where the entries that closed above one stamp and up to another wrote, or the first of them if
+   * that is over so many positions. The journal must reach back that far. Waits.
+   */
+  public Changes changes(long after, long until, int positionsMax) {
+    return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
+  }
+
+  /** The decisions of the commits from that stamp on that have this id. Waits. */
+  public List<Decision> committedUnder(CommitId id, long since) {
+    Journal.Search search = new Journal.Search(id, since);
+    boolean recent = since > state.closed() - SHORT_SEARCH_MAX;
+    return (recent ? shortSearches : longSearches).submit(search).await().get(search);
+  }
+
+  /** Waits. */
+  Moment moment(MomentRequest request) {
+    if (state.progress().getClosed() <= request.getTime() + Journal.AHEAD_MAX) {
+      // Entries that were made by then may not have been applied here yet.
+      requireLeader().proposer.nextEntry().await();
+    }
+    int before = restores;
+    Shard shard = shard();
+    Moment.Builder moment = lane.offload(() -> journal.moment(request)).await();
+    requireSameState(before, shard);
+    return moment.setStatus(status(request.getLayer())).build();
+  }
+
+  /** On a leader, waits until the store has the commits whose decisions it has heard. */
+  public void applyDecisions() {
+    if (leader != null && !state.prepares.all().isEmpty()) {
+      leader.proposer.nextEntry().settle();
+    }
+  }
+
+  /** Whether the store itself lacks records of the layer that were committed above the stamp. */
+  public boolean isDraining(int layer, long since) {
+    return state.stages.committed(layer).stream().anyMatch(each -> each.stage().getStamp() > since);
+  }
+
+  public static Failure draining() {
+    return Failure.Kind.UNAVAILABLE.because("a large commit is still being stored; try again");
+  }
+
+  /** The stamp up to which the store itself has all that was committed, prepares aside. */
+  public long drainedUntil() {
+    return state.stages.committed(0).stream()
+        .mapToLong(each -> each.stage().getStamp() - 1)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** About how much has been removed from the store since {@link #reclaiming}. */
+  public long freedBytes() {
+    return state.freedBytes;
+  }
+
+  /** The ranges of the stages that have ended since the last call. */
+  public List<KeyRange> takeEndedStages() {
+    return state.stages.takeEnded();
+  }
+
+  /** Since it opened, whether it led or followed. */
+  public long commitsApplied() {
+    return state.commitsApplied;
+  }
+
+  public void reclaiming() {
+    state.freedBytes = 0;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return state.progress().getAppliedIndex();
+  }
+
+  @Override
+  public Clock clock() {
+    return clock;
+  }
+
+  @Override
+  public List<Member> founders() {
+    return shard().getMembersList();
+  }
+
+  @Override
+  public void apply(long index, byte[] bytes) {
+    Leader leading = leader;
+    if (leading == null) {
+      lane.pace().noteFollowed();
+    }
+    Entry entry =
+        leading == null ? Protos.parseShared(Entry.parser(), bytes, 0) : leading.proposer.oldest();
+    if (Journal.isAhead(entry)) {
+      leads.note(entry.getClosed(), entry.getAhead());
+    }
+    Batch batch = new Batch();
+    List<Shard> children = state.apply(index, entry, batch);
+    store.write(batch);
+    rows.written(batch, entry);
+    types.written(batch);
+
+    if (leading != null) {
+      leading.proposer.oldestApplied();
+      leading.drain();
+    }
+    children.forEach(listener::born);
+  }
+
+  @Override
+  public void lead(long term) {
+    follow(null);
+    electedFor = term;
+    takeOffice(term, Proposer.inheritedCeiling(state.progress(), log()));
+  }
+
+  private void takeOffice(long term, long ceiling) {
+    if (electedFor != term) {
+      return;
+    } else if (Proposer.wouldStartAhead(clock, ceiling)) {
+      lane.schedule(START_POLL_MILLIS, () -> takeOffice(term, ceiling));
+      return;
+    }
+    electedFor = 0;
+    locks.forgetDecisions();
+    leader = new Leader(this, new Proposer(lane, clock, log(), state, term, ceiling));
+    lane.execute(elected);
+  }
+
+  @Override
+  public void follow(@Nullable String node) {
+    Leader former = leader;
+    leader = null;
+    electedFor = 0;
+    leadingNode = node;
+    if (former != null) {
+      former.proposer.end();
+    }
+  }
+
+  @Override
+  public List<KeyRange> ranges() {
+    return hasState() ? ShardState.ranges(shard()) : List.of(KeyRange.ofGroup(id));
+  }
+
+  @Override
+  public void restoring() {
+    restores++;
+    follow(leadingNode);
+    rows.forget();
+    state.forget();
+  }
+
+  @Override
+  public void restored() {
+    restores++;
+    rows.forget();
+    state.load();
+  }
+
+  /**
+   * A crash takes the store back to its last flush. Until the log has had time to bring it forward,
+   * weak reads must wait for it rather than drop back that far.
+   */
+  boolean isReplaying() {
+    return lane.nanos() - openedNanos < REPLAY_MILLIS * 1_000_000
+        && (!clock.isAgreed() || state.closed() < clock.now() - REPLAY_MILLIS * Stamps.MILLISECOND);
+  }
+
+  /** See {@link LayerPages#ahead}. */
+  public long aheadAt(long stamp) {
+    return leads.greatestFrom(stamp);
+  }
+
+  public @Nullable Leader leader() {
+    return leader;
+  }
+
+  public Leader requireLeader() {
+    if (leader == null) {
+      throw WRONG_REPLICA.because("this replica of shard " + id + " does not lead");
+    }
+    return leader;
+  }
+
+  public boolean holds(long position) {
+    return holds(shard(), position);
+  }
+
+  public static boolean holds(Shard shard, long position) {
+    return position >= shard.getFrom() && position < shard.getTo();
+  }
+
+  public void requireHolds(long position) {
+    if (!holds(position)) {
+      throw misdirected();
+    }
+  }
+
+  public void requireHolds(Footprint footprint) {
+    if (!footprint.liesWithin(shard().getFrom(), shard().getTo())) {
+      throw misdirected();
+    }
+  }
+
+  private Failure misdirected() {
+    return hasState()
+        ? WRONG_SHARD.because("shard " + id + " has been split")
+        : WRONG_REPLICA.because("this replica of shard " + id + " is catching up");
+  }
+
+  public int restores() {
+    return restores;
+  }
+
+  /** Whatever was read since is void if a snapshot or a split has come between. */
+  public void requireSameState(int restoresBefore, Shard before) {
+    if (restores != restoresBefore || shard().getTo() != before.getTo()) {
+      throw misdirected();
+    }
+  }
+
+  public void requireLive(int layer) {
+    if (state.layer(layer).getLife() != LayerState.Life.LIVE) {
+      throw NoBranch.anyMore();
+    }
+  }
+
+  public void requireRetained(long stamp) {
+    if (stamp < horizon().getReads()) {
+      throw EXPIRED.because("stamp " + stamp + " is past retention; read at a later one");
+    }
+  }
+}

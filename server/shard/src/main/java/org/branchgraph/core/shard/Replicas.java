@@ -1,0 +1,207 @@
+package org.branchgraph.core.shard;
+
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.shard.cache.RecentPast;
+import org.branchgraph.core.shard.cache.RowCache;
+import org.branchgraph.core.shard.leader.IdChecks;
+import org.branchgraph.core.shard.leader.Leader;
+import org.branchgraph.core.shard.leader.ReadLeases;
+import org.branchgraph.core.shard.leader.Recovery;
+import org.branchgraph.core.shard.route.Outcomes;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.store.Store;
+
+/** The replicas on one lane, and the calls that they serve. */
+public final class Replicas {
+  /** Told of splits, on the parent's lane. */
+  @FunctionalInterface
+  public interface Listener {
+    /** The child's founding state is in the store, though not flushed. */
+    void born(Shard child);
+  }
+
+  private final Rpc rpc;
+  private final Router router;
+  private final Store store;
+  private final Clock clock;
+  private final RowCache cache;
+  private final RecentPast past;
+
+  private final Listener listener;
+  private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+  private final Headroom headroom;
+  private final Recovery recovery;
+  private final IdChecks idChecks;
+  private LongConsumer tokenCheck = token -> {};
+
+  public Replicas(
+      Rpc rpc,
+      Store store,
+      Clock clock,
+      Router router,
+      RowCache cache,
+      long pastBytes,
+      Headroom headroom,
+      Listener listener) {
+    this.headroom = headroom;
+    this.cache = cache;
+    past = new RecentPast(pastBytes);
+    this.rpc = rpc;
+    this.router = router;
+    this.store = store;
+    this.clock = clock;
+    this.listener = listener;
+
+    router.findReplicasWith(replicas::get, () -> Replica.stored(store));
+    Outcomes outcomes = new Outcomes(router);
+    recovery = new Recovery(rpc.lane(), clock, outcomes);
+    idChecks = new IdChecks(rpc.lane(), outcomes);
+    serve();
+    rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
+  }
+
+  /** The check throws for a token that may commit no more. */
+  public void checkTokensWith(LongConsumer check) {
+    tokenCheck = check;
+  }
+
+  private void serve() {
+    rpc.serveSteps(ShardCalls.GET, (shard, request) -> get(shard).reads().get(request));
+    rpc.serve(
+        ShardCalls.SCAN,
+        (shard, request) ->
+            get(shard)
+                .reads()
+                .scan(request.getSpec(), Span.of(request.getSpansList()))
+                .toMessage());
+    rpc.serve(ShardCalls.STATUS, (shard, request) -> status(shard, request.getLayer()));
+    rpc.serve(
+        ShardCalls.LEADER_STATUS,
+        (shard, request) -> {
+          long lag = request.getLag() ? rpc.lane().lagMillis() : 0;
+          get(shard).requireLeader();
+          return status(shard, request.getLayer()).toBuilder().setLagMillis(lag).build();
+        });
+    serveChange(ShardCalls.REFUSE, (shard, refusal) -> get(shard).requireLeader().refuse(refusal));
+    rpc.serveSteps(
+        ShardCalls.COMMIT,
+        (shard, request) -> {
+          Replica replica = get(shard);
+          Leader leader = replica.requireLeader();
+
+          headroom.admit(replica.log(), request);
+          return request.hasIdPosition()
+              ? rpc.lane().spawn(() -> idChecks.commit(replica, request))
+              : leader.commit(request);
+        });
+    serveChange(
+        ShardCalls.DECIDE,
+        (shard, decision) -> {
+          get(shard).requireLeader().decide(decision);
+          return Empty.getDefaultInstance();
+        });
+    serveChange(
+        ShardCalls.RELEASE,
+        (shard, release) -> {
+          Footprint read =
+              Footprint.ofReads(release.getLayer(), Span.of(release.getReads().getSpansList()));
+          get(shard).requireLeader().lockManager.endLeases(read, release.getClaim());
+          return Empty.getDefaultInstance();
+        });
+    rpc.serve(ShardCalls.MOMENT, (shard, request) -> get(shard).moment(request));
+    serveChange(
+        ShardCalls.QUEUE,
+        (shard, request) -> new ReadLeases(get(shard), request.getLayer()).queue(request));
+    rpc.serve(
+        ShardCalls.REFRESH,
+        (shard, request) -> {
+          get(shard).reads().refresh(request);
+          return Empty.getDefaultInstance();
+        });
+    serveChange(
+        ShardCalls.UPKEEP,
+        (shard, upkeep) -> {
+          Leader leader = get(shard).requireLeader();
+          headroom.admit(get(shard).log(), upkeep);
+          leader.upkeep(upkeep);
+          leader.requireLeading();
+          return status(shard, 0);
+        });
+  }
+
+  /** For a call that changes the leader's locks or its log. */
+  private <Q extends MessageLite, R extends MessageLite> void serveChange(
+      Method<Q, R> method, Rpc.Handler<Q, R> handler) {
+    rpc.serve(method, (shard, request) -> Invariants.guard(() -> handler.handle(shard, request)));
+  }
+
+  private ReplicaStatus status(int shard, int layer) {
+    Replica replica = get(shard);
+    ReplicaStatus.Builder status = replica.status(layer).toBuilder();
+    if (replica.isReplaying()) {
+      status.clearSafe();
+    }
+    List<String> members =
+        router.map().shard(shard) == null
+            ? Lists.transform(replica.founders(), Member::getNode)
+            : router.members(shard);
+    status.setCutOff(2 * members.stream().filter(rpc::reaches).count() <= members.size());
+    return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
+  }
+
+  /** Loads whatever the store has of the shard, and starts its log. */
+  public Replica open(int shard, Function<Replica, ReplicatedLog> opener) {
+    Replica replica =
+        new Replica(
+            shard,
+            rpc.lane(),
+            store,
+            clock,
+            listener,
+            cache,
+            past,
+            headroom,
+            token -> tokenCheck.accept(token));
+    replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
+    replicas.put(shard, replica);
+    return replica;
+  }
+
+  public Replica get(int shard) {
+    Replica replica = replicas.get(shard);
+    if (replica == null) {
+      throw WRONG_REPLICA.because("node " + rpc.self() + " has no replica of shard " + shard);
+    }
+    return replica;
+  }
+
+  public List<Replica> all() {
+    return List.copyOf(replicas.values());
+  }
+
+  /** Stops serving the shard. Call it once its log is destroyed, and before erasing it. */
+  public void forget(int shard) {
+    Replica replica = replicas.remove(shard);
+    if (replica != null) {
+      replica.restoring();
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.branchgraph.core.shard.cache;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Slice;
+import org.branchgraph.core.graph.Span;
+
+/**
+ * A long row, as a run of short {@link Row}s. A write copies one of them, and a read of what is new
+ * walks only those that have changed.
+ */
+public final class ChunkedRow {
+  private static final int CHUNK_BYTES_MAX = 4 << 10;
+
+  /** None is empty. */
+  private final List<byte[]> chunks = new ArrayList<>();
+
+  /** Each chunk's newest stamp again, side by side, since the chunks lie all over the heap. */
+  private final LongArrayList stamps = new LongArrayList();
+
+  private long newest;
+  private int bytes;
+  private int count;
+
+  public ChunkedRow(byte[] row) {
+    insert(0, row);
+  }
+
+  static boolean isWorthwhile(byte[] row) {
+    return row.length > CHUNK_BYTES_MAX && Row.count(row) > 1;
+  }
+
+  /** No record is above this stamp. */
+  public long newest() {
+    return newest;
+  }
+
+  public int bytes() {
+    return bytes;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** As {@link Row#page}. */
+  public Page page(Span span, long since, int limit) {
+    List<Page> pieces = new ArrayList<>();
+    int last = chunkOf(Slice.of(span.getTo()));
+    int room = limit;
+    ByteString resume = ByteString.EMPTY;
+    for (int i = chunkOf(Slice.of(span.getFrom())); i <= last && i < chunks.size(); i++) {
+      if (stamps.getLong(i) > since) {
+        Page piece = Row.page(chunks.get(i), span, since, room);
+        pieces.add(piece);
+        room -= piece.getCount();
+        resume = piece.getResume();
+        if (!resume.isEmpty()) {
+          break;
+        }
+      }
+    }
+    if (pieces.size() <= 1) {
+      return pieces.isEmpty() ? Pages.EMPTY : pieces.getFirst();
+    }
+    PageWriter page = new PageWriter(pieces.stream().mapToInt(piece -> piece.bytes()).sum());
+    pieces.forEach(page::addAll);
+    return page.build(resume);
+  }
+
+  /** As {@link Row#with}. */
+  public void put(byte[] key, byte[] value) {
+    int index = chunkOf(Row.keyOf(key));
+    replace(index, Row.with(chunk(index), key, value));
+  }
+
+  /** Removes exactly this stored version, and says whether it was here. */
+  public boolean remove(byte[] key) {
+    int index = chunkOf(Row.keyOf(key));
+    if (!Row.has(chunk(index), key)) {
+      return false;
+    }
+    replace(index, Row.without(chunk(index), key));
+    return true;
+  }
+
+  private byte[] chunk(int index) {
+    return chunks.isEmpty() ? Row.EMPTY : chunks.get(index);
+  }
+
+  /** The last chunk that starts at or before the key, or else the first. */
+  private int chunkOf(Slice key) {
+    int low = 0;
+    for (int high = chunks.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (Row.records(chunks.get(middle)).compareTo(key) <= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private void replace(int index, byte[] row) {
+    if (chunks.isEmpty()) {
+      insert(0, row);
+      return;
+    }
+    tally(chunks.get(index), -1);
+    if (Row.count(row) == 0 || isWorthwhile(row)) {
+      chunks.remove(index);
+      stamps.removeLong(index);
+      insert(index, row);
+    } else {
+      chunks.set(index, row);
+      stamps.set(index, Row.newest(row));
+      tally(row, 1);
+    }
+  }
+
+  /** Cuts the row into chunks that are about half full. */
+  private void insert(int at, byte[] row) {
+    int index = at;
+    for (PageCursor record = Row.records(row); record.valid(); index++) {
+      PageWriter records = new PageWriter();
+      int left = row.length - record.offset();
+      int wanted = left / Math.max(1, left / (CHUNK_BYTES_MAX / 2 - Row.EMPTY.length));
+      for (; record.valid() && records.bytes() < wanted; record.next()) {
+        records.add(record);
+      }
+      byte[] chunk = Row.of(records.build());
+      chunks.add(index, chunk);
+      stamps.add(index, Row.newest(chunk));
+      tally(chunk, 1);
+    }
+  }
+
+  private void tally(byte[] chunk, int sign) {
+    bytes += sign * chunk.length;
+    count += sign * Row.count(chunk);
+    newest = Math.max(newest, Row.newest(chunk));
+  }
+}

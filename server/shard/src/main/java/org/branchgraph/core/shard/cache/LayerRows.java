@@ -1,0 +1,264 @@
+package org.branchgraph.core.shard.cache;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Skips;
+import org.branchgraph.core.shard.StoredValues;
+import org.branchgraph.core.store.ByteCache;
+import org.branchgraph.core.store.CacheMiss;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the {@link RowCache} has of a replica's part of one layer. A row is a {@link Row}'s array or
+ * a {@link ChunkedRow}; a common type would cost every read a second object.
+ */
+final class LayerRows {
+  /** Stands for a row that was too long to keep, so that reading it is not tried again. */
+  private static final byte[] TOO_LONG = {};
+
+  private static final Side[] SIDES = Side.values();
+
+  final int owner;
+
+  private final Store store;
+  private final RowCache cache;
+  private final int layer;
+  private final LayerFilter filter;
+  private boolean hasLongRows;
+  private boolean hasHeaderKeys;
+
+  LayerRows(Lane lane, Store store, RowCache cache, int layer, Shard shard) {
+    this.store = store;
+    this.cache = cache;
+    this.layer = layer;
+    owner = cache.newOwner();
+    long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
+    long to = Math.min(shard.getTo(), Keys.firstPosition(layer + 1));
+    filter = new LayerFilter(lane, store, owner, from, to);
+  }
+
+  /** As {@link Rows#read}. The rows that are not in memory are loaded together, with one seek. */
+  Rows.@Nullable Present read(Span span, long since, int limit, Function<KeyRange, Cursor> source) {
+    long position = span.position(layer);
+    int parts = span.parts();
+    Map<Side, byte[]> loaded = Map.of();
+    Rows.Present all = Rows.Present.NOTHING;
+    for (int i = 0; i < SIDES.length && all.page().isLast(); i++) {
+      Side side = SIDES[i];
+      if ((parts & side.parts()) == 0) {
+        continue;
+      }
+      Object row = loaded.containsKey(side) ? null : known(position, side, true);
+      if (row == null && !loaded.containsKey(side)) {
+        loaded = load(position, missing(position, side, parts), source);
+      }
+      if (row == null) {
+        row = keepLoaded(position, side, Invariants.present(loaded.get(side), "a loaded row"));
+      }
+      Rows.Present some = present(row, span, since, limit - all.page().getCount());
+      if (some == null) {
+        return null;
+      }
+      all = some.among() == 0 ? all : all.followedBy(some);
+    }
+    return all;
+  }
+
+  /** The present version of one record, if memory has its row. */
+  Rows.@Nullable Present peek(byte[] stored) {
+    Object row = known(Longs.fromByteArray(stored), Side.of(stored), false);
+    return row == null ? null : present(row, Spans.of(Keys.recordKey(stored)), 0, 1);
+  }
+
+  /** Whether the header is among those noted as live. */
+  boolean isNotedLive(ByteString header) {
+    byte[] noted = hasHeaderKeys ? cache.offHeap.get(headerKey(Keys.hash(header))) : null;
+    return noted != null && UnsafeByteOperations.unsafeWrap(noted).equals(header);
+  }
+
+  void noteLive(ByteString header) {
+    hasHeaderKeys = true;
+    cache.offHeap.put(headerKey(Keys.hash(header)), header.toByteArray());
+  }
+
+  /** Follows a stored version, as far as the use says. */
+  void put(byte[] key, byte[] value, Rows.Use use) {
+    long position = Longs.fromByteArray(key);
+    Side side = Side.of(key);
+    forgetHeader(key);
+    boolean isFirst = !filter.add(position, side);
+    Object row = cached(position, side, false);
+    if (row == null && isFirst && use == Rows.Use.ROWS) {
+      row = Row.EMPTY;
+    }
+    if (row instanceof ChunkedRow chunked) {
+      chunked.put(key, value);
+      resized(position, side, chunked);
+    } else if (row instanceof byte[] packed && packed.length > 0) {
+      boolean fits = packed.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
+      keep(position, side, fits ? Row.with(packed, key, value) : TOO_LONG);
+    }
+    // Only a first version is sure to be the newest.
+    if (isFirst && use == Rows.Use.HEADERS && isHeader(key) && StoredValues.isLive(value)) {
+      noteLive(Keys.recordKey(key));
+    }
+  }
+
+  void delete(byte[] key, BooleanSupplier mayUncover) {
+    long position = Longs.fromByteArray(key);
+    Side side = Side.of(key);
+    forgetHeader(key);
+    Object row = cached(position, side, false);
+    if (row instanceof ChunkedRow chunked && chunked.remove(key)) {
+      if (!mayUncover.getAsBoolean()) {
+        resized(position, side, chunked);
+        return;
+      }
+      // An older version may show again. Looking it up spares reading the whole row.
+      KeyRange record = Spans.stored(layer, Spans.of(Keys.recordKey(key)));
+      try (Cursor older = store.scanWithoutWaiting(record)) {
+        if (older.valid()) {
+          chunked.put(older.key(), older.value());
+        }
+        resized(position, side, chunked);
+      } catch (CacheMiss e) {
+        cache.removeLong(key(position, side));
+      }
+    } else if (row instanceof byte[] packed && packed.length > 0 && Row.has(packed, key)) {
+      cache.offHeap.remove(key(position, side));
+    }
+  }
+
+  /** The newest versions on these sides of a position. Safe on a worker. */
+  static Map<Side, byte[]> load(long position, Set<Side> sides, Function<KeyRange, Cursor> source) {
+    Map<Side, PageWriter> records = new EnumMap<>(Side.class);
+    sides.forEach(side -> records.put(side, new PageWriter()));
+    Map<Side, byte[]> rows = new EnumMap<>(Side.class);
+    try (Cursor cursor = source.apply(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
+      while (cursor.valid()) {
+        byte[] key = cursor.key();
+        Side side = Side.of(key);
+        PageWriter row = records.get(side);
+        if (row == null || row.bytes() > side.rowBytesMax) {
+          Side.skip(cursor);
+        } else if (cursor.valueBytes() > side.rowBytesMax) {
+          records.remove(side);
+          rows.put(side, TOO_LONG);
+        } else {
+          row.add(key, cursor.value(), StoredValues.VALUE_OFFSET);
+          Skips.record(cursor, key);
+        }
+      }
+    }
+    records.forEach(
+        (side, row) ->
+            rows.put(side, row.bytes() > side.rowBytesMax ? TOO_LONG : Row.of(row.build())));
+    return rows;
+  }
+
+  /** The side, and the later ones with some of the parts that memory does not have either. */
+  private Set<Side> missing(long position, Side first, int parts) {
+    Set<Side> missing = EnumSet.of(first);
+    for (Side side : SIDES) {
+      if (side.compareTo(first) > 0
+          && (parts & side.parts()) != 0
+          && known(position, side, false) == null) {
+        missing.add(side);
+      }
+    }
+    return missing;
+  }
+
+  private static Rows.@Nullable Present present(Object row, Span span, long since, int limit) {
+    if (row instanceof ChunkedRow chunked) {
+      return chunked.newest() <= since
+          ? Rows.Present.NOTHING
+          : new Rows.Present(chunked.page(span, since, limit), chunked.newest(), chunked.count());
+    }
+    byte[] packed = (byte[]) row;
+    if (packed.length == TOO_LONG.length) {
+      return null;
+    }
+    return Row.newest(packed) <= since
+        ? Rows.Present.NOTHING
+        : new Rows.Present(
+            Row.page(packed, span, since, limit), Row.newest(packed), Row.count(packed));
+  }
+
+  private @Nullable Object known(long position, Side side, boolean use) {
+    return filter.mayHave(position, side) ? cached(position, side, use) : Row.EMPTY;
+  }
+
+  private @Nullable Object cached(long position, Side side, boolean use) {
+    long key = key(position, side);
+    byte[] row = use ? cache.offHeap.get(key) : cache.offHeap.peek(key);
+    return row == null && hasLongRows ? cache.getLong(key, use) : row;
+  }
+
+  private Object keepLoaded(long position, Side side, byte[] row) {
+    if (row.length == Row.EMPTY.length) {
+      filter.missed(position);
+    }
+    return keep(position, side, row);
+  }
+
+  /** There must be no long row under the key. */
+  private Object keep(long position, Side side, byte[] row) {
+    long key = key(position, side);
+    if (row.length <= ByteCache.VALUE_BYTES_MAX && !ChunkedRow.isWorthwhile(row)) {
+      cache.offHeap.put(key, row);
+      return row;
+    }
+    ChunkedRow chunked = new ChunkedRow(row);
+    hasLongRows = true;
+    cache.offHeap.remove(key);
+    cache.putLong(key, chunked);
+    return chunked;
+  }
+
+  private void resized(long position, Side side, ChunkedRow row) {
+    if (row.bytes() > side.rowBytesMax) {
+      cache.removeLong(key(position, side));
+      keep(position, side, TOO_LONG);
+    } else {
+      cache.putLong(key(position, side), row);
+    }
+  }
+
+  private void forgetHeader(byte[] stored) {
+    if (hasHeaderKeys && isHeader(stored)) {
+      cache.offHeap.remove(headerKey(Keys.hashAt(Longs.fromByteArray(stored))));
+    }
+  }
+
+  private static boolean isHeader(byte[] stored) {
+    return Keys.storedPart(stored) == Part.HEADER;
+  }
+
+  private long headerKey(long hash) {
+    return RowCache.key(owner, RowCache.Kind.HEADER_KEY, hash);
+  }
+
+  private long key(long position, Side side) {
+    return RowCache.key(owner, side.kind, Keys.hashAt(position));
+  }
+}

@@ -1,0 +1,96 @@
+package org.branchgraph.core.shard.leader;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Command;
+import org.branchgraph.core.shard.Decision;
+import org.branchgraph.core.shard.Fate;
+import org.branchgraph.core.shard.Prepared;
+import org.branchgraph.core.shard.Refusal;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Writes;
+import org.branchgraph.core.shard.route.Outcomes;
+
+/**
+ * A leader's answers to those who ask what became of a commit. Finding one may take longer than
+ * anybody waits, so a question that is asked again gets the answer of the first time. That is as
+ * good as a reply that was long on its way.
+ */
+final class Fates {
+  /** An answer that took less is found again in time. */
+  private static final long SLOW_NANOS = 50_000_000;
+
+  private static final long KEPT_MILLIS = 600_000;
+  private static final int KEPT_MAX = 16_384;
+
+  private final Replica replica;
+  private final Leader leader;
+  private final Map<Refusal, Promise<Fate>> answers = new HashMap<>();
+
+  /** Refusals that are logged but not applied yet. */
+  private final Map<CommitId, Integer> refusing = new HashMap<>();
+
+  Fates(Replica replica, Leader leader) {
+    this.replica = replica;
+    this.leader = leader;
+  }
+
+  /** The last attempt of the commit that is refused, or 0. */
+  int refusedUpTo(CommitId id) {
+    int applied = replica.state.refusedUpTo(id);
+    return refusing.isEmpty() ? applied : Math.max(applied, refusing.getOrDefault(id, 0));
+  }
+
+  /** Closes the door on a commit, and then says how far it had come. */
+  Promise<Fate> after(Refusal refusal) {
+    Promise<Fate> answer = answers.get(refusal);
+    if (answer == null) {
+      long askedNanos = replica.lane.nanos();
+      answer = replica.lane.spawn(() -> Invariants.guard(() -> find(refusal)));
+      answers.put(refusal, answer);
+      answer.onDone(
+          done -> {
+            boolean slow = replica.lane.nanos() - askedNanos > SLOW_NANOS;
+            if (done.failure() == null && slow && answers.size() <= KEPT_MAX) {
+              replica.lane.schedule(KEPT_MILLIS, () -> answers.remove(refusal));
+            } else {
+              answers.remove(refusal);
+            }
+          });
+    }
+    return answer;
+  }
+
+  private Fate find(Refusal refusal) {
+    Shard shard = replica.shard();
+    CommitId id = refusal.getId();
+    refusing.merge(id, refusal.getAttempt(), Math::max);
+    leader.proposer.append(Command.newBuilder().setRefusal(refusal).build()).await();
+    refusing.remove(id, refusal.getAttempt());
+    leader.requireLeading();
+
+    // In this order, because a decision moves a commit from the one place to the other.
+    Fate.Builder fate = Fate.newBuilder().setShard(shard);
+    for (Prepared each : replica.state.prepares.of(id)) {
+      Prepared.Builder brief = each.toBuilder();
+      brief.setRequest(Writes.cleared(each.getRequest()));
+      fate.addPrepared(brief);
+    }
+    Decision committed =
+        replica.committedUnder(id, refusal.getSince()).stream()
+            .max(Comparator.comparing(each -> each.getAttempt() == refusal.getAttempt()))
+            .orElse(null);
+    leader.requireLeading();
+    if (committed != null) {
+      fate.setCommitted(committed);
+    } else if (refusal.getSince() < replica.horizon().getJournal()) {
+      throw Outcomes.forgotten();
+    }
+    return fate.build();
+  }
+}

@@ -1,0 +1,269 @@
+package org.branchgraph.core.shard.leader;
+
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.Claims;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.Locks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who gets a leader's locks next. Each entity has one queue: commits first, since they keep
+ * it only for a moment, then readers that hold a lease elsewhere, then the others, each kind oldest
+ * first. A request that holds locks and has waited for a while may be in a deadlock, and then the
+ * younger side gives way: a lease is revoked, and a prepare aborts.
+ */
+public final class LockManager {
+  /** Several round trips on a busy network: a lease that ends early costs a retry. */
+  private static final long LEASE_MILLIS = 100;
+
+  private static final int LEASE_DOUBLINGS_MAX = 2;
+
+  /** About as long as an ordinary holder keeps its locks. */
+  private static final long DEADLOCK_MILLIS = 10;
+
+  private enum Kind {
+    COMMIT,
+    HOLDING_READER,
+    READER
+  }
+
+  private static final Comparator<Request> QUEUE_ORDER =
+      Comparator.comparing((Request request) -> request.kind)
+          .thenComparing(request -> request.claim, Claims.OLDEST_FIRST)
+          .thenComparingLong(request -> request.number);
+
+  private final class Request {
+    final Kind kind;
+    final Claim claim;
+    final Footprint footprint;
+    final boolean isPrepare;
+    final long number = ++requests;
+
+    /** Present while it is in the queue at the position, and ends when it leaves. */
+    @Nullable Promise<Done> left;
+
+    long position;
+
+    Request(Kind kind, Claim claim, Footprint footprint, boolean isPrepare) {
+      this.kind = kind;
+      this.claim = claim;
+      this.footprint = footprint;
+      this.isPrepare = isPrepare;
+    }
+  }
+
+  private final Lane lane;
+  private final Locks locks;
+  private final Proposer proposer;
+  private final Long2ObjectMap<NavigableSet<Request>> queues = new Long2ObjectOpenHashMap<>();
+  private long requests;
+
+  LockManager(Lane lane, Locks locks, Proposer proposer) {
+    this.lane = lane;
+    this.locks = locks;
+    this.proposer = proposer;
+  }
+
+  /**
+   * Returns when the commit may take its locks. Either way, its leases on this shard end.
+   *
+   * @param obstacle finds a hold that is in the way, or throws if the commit is doomed
+   */
+  void admit(
+      CommitRequest commit,
+      Footprint footprint,
+      Deadline patience,
+      Supplier<Locks.@Nullable Hold> obstacle) {
+    Request request =
+        new Request(Kind.COMMIT, commit.getClaim(), footprint, commit.getParticipantsCount() > 0);
+    try {
+      if (!await(request, patience, obstacle)) {
+        throw LOCKED.because("timed out waiting for a lock");
+      }
+    } finally {
+      endLeases(footprint, commit.getClaim());
+    }
+  }
+
+  /** Whether the commit would overtake nobody who waits for the same. */
+  boolean isFirst(CommitRequest commit, Footprint footprint) {
+    return queues.isEmpty()
+        || ahead(new Request(Kind.COMMIT, commit.getClaim(), footprint, false)) == null;
+  }
+
+  /** Whether a reader of the one entity could have a lease without waiting. */
+  boolean isFree(Footprint read, Claim claim) {
+    return othersLease(read, claim) == null
+        && ahead(new Request(Kind.READER, claim, read, false)) == null;
+  }
+
+  /** Waits for a lease, and says whether it came in time. */
+  boolean awaitLease(Footprint read, Claim claim, boolean holding, Deadline patience) {
+    Request request = new Request(holding ? Kind.HOLDING_READER : Kind.READER, claim, read, false);
+    boolean free = await(request, patience, () -> othersLease(read, claim));
+    if (free) {
+      lease(read, claim);
+    }
+    return free;
+  }
+
+  /** The entity must be free. Reading it again does not make the lease longer. */
+  void lease(Footprint read, Claim claim) {
+    long position = read.position(0);
+    if (locks.first(
+            position, hold -> hold.isLeaseOf(claim) && hold.footprint.readsAllOf(read, position))
+        == null) {
+      Invariants.check(othersLease(read, claim) == null, "an entity is leased to one reader");
+      Locks.Hold lease = locks.lease(read, claim);
+      lane.schedule(
+          LEASE_MILLIS << Math.min(claim.getRetries(), LEASE_DOUBLINGS_MAX),
+          () -> locks.release(lease));
+    }
+  }
+
+  public void endLeases(Footprint footprint, Claim claim) {
+    for (int i = 0; i < footprint.size() && locks.hasLeases(); i++) {
+      long position = footprint.position(i);
+      for (Locks.Hold own = leaseOf(claim, position); own != null; own = leaseOf(claim, position)) {
+        locks.release(own);
+      }
+    }
+  }
+
+  Locks.@Nullable Hold leaseOf(Claim claim, long position) {
+    return locks.first(position, hold -> hold.isLeaseOf(claim));
+  }
+
+  Locks.@Nullable Hold othersLease(Footprint read, Claim claim) {
+    return locks.first(read.position(0), hold -> hold.isLease && !hold.isLeaseOf(claim));
+  }
+
+  private boolean await(
+      Request request, Deadline patience, Supplier<Locks.@Nullable Hold> obstacle) {
+    Deadline suspicion = null;
+    try {
+      while (true) {
+        Locks.Hold hold = obstacle.get();
+        Request ahead = ahead(request);
+        if (hold == null && ahead == null) {
+          return true;
+        } else if (patience.passed()) {
+          return false;
+        } else if (suspicion == null) {
+          suspicion = holdsLocks(request) ? patience.within(DEADLOCK_MILLIS) : patience;
+        } else if (suspicion.passed() && revokesOrAborts(request, hold, ahead)) {
+          continue;
+        }
+        Deadline next = suspicion.passed() ? patience.within(DEADLOCK_MILLIS) : suspicion;
+        if (ahead != null && ahead.left != null) {
+          Promise<Done> left = ahead.left;
+          join(request, ahead.position);
+          left.endsBy(next);
+        } else if (hold != null) {
+          awaitHolder(request, hold, next);
+        }
+      }
+    } finally {
+      leave(request);
+    }
+  }
+
+  private void awaitHolder(Request request, Locks.Hold hold, Deadline patience) {
+    // A scan, or a commit that locks its whole layer, may have no entity in common with the other.
+    hold.footprint
+        .positions()
+        .filter(request.footprint::has)
+        .filter(at -> hold.isLease || request.footprint.competesWith(hold.footprint, at))
+        .findFirst()
+        .ifPresentOrElse(at -> join(request, at), () -> leave(request));
+    if (hold.isLease) {
+      hold.released.endsBy(patience);
+    } else {
+      proposer.awaitEasing(hold, patience);
+    }
+  }
+
+  private boolean holdsLocks(Request request) {
+    return request.kind == Kind.COMMIT
+        ? request.isPrepare
+            || request.footprint.positions().anyMatch(at -> leaseOf(request.claim, at) != null)
+        : request.kind == Kind.HOLDING_READER;
+  }
+
+  /**
+   * Breaks a possible deadlock. A prepare that is in the log cannot be revoked, so one that waits
+   * for it aborts.
+   */
+  private boolean revokesOrAborts(
+      Request request, Locks.@Nullable Hold hold, @Nullable Request ahead) {
+    Claim holder = hold != null && hold.guardsReads() ? hold.claim : null;
+    boolean isOlder = holder != null && Claims.OLDEST_FIRST.compare(request.claim, holder) < 0;
+    if (hold != null && hold.isLease && isOlder) {
+      locks.release(hold);
+      return true;
+    } else if (request.isPrepare
+        && (ahead != null || (hold != null && holder != null && (!isOlder || hold.isDeferred())))) {
+      throw LOCKED.because("an older transaction holds a lock");
+    }
+    return false;
+  }
+
+  /**
+   * The nearest request that is ahead in a queue and wants the same. Nobody is ahead of a lease's
+   * owner.
+   */
+  private @Nullable Request ahead(Request request) {
+    if (queues.isEmpty()) {
+      return null;
+    }
+    for (int i = 0; i < request.footprint.size(); i++) {
+      long position = request.footprint.position(i);
+      NavigableSet<Request> queue = queues.get(position);
+      if (queue != null && leaseOf(request.claim, position) == null) {
+        for (Request other : queue.headSet(request, false).descendingSet()) {
+          if (other.kind != Kind.COMMIT
+              || request.footprint.competesWith(other.footprint, position)) {
+            return other;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private void join(Request request, long position) {
+    if (request.left == null || request.position != position) {
+      leave(request);
+      request.position = position;
+      request.left = new Promise<>();
+      queues.computeIfAbsent(position, unused -> new TreeSet<>(QUEUE_ORDER)).add(request);
+    }
+  }
+
+  private void leave(Request request) {
+    Promise<Done> left = request.left;
+    if (left != null) {
+      request.left = null;
+      NavigableSet<Request> queue = queues.get(request.position);
+      Invariants.check(queue.remove(request), "a request that waits is in its queue");
+      if (queue.isEmpty()) {
+        queues.remove(request.position);
+      }
+      left.complete(Done.DONE);
+    }
+  }
+}

@@ -1,0 +1,467 @@
+package org.branchgraph.core.shard.leader;
+
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pace;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Command;
+import org.branchgraph.core.shard.Entry;
+import org.branchgraph.core.shard.Prepared;
+import org.branchgraph.core.shard.Progress;
+import org.branchgraph.core.shard.state.Locks;
+import org.branchgraph.core.shard.state.ShardState;
+import org.branchgraph.core.shard.state.Stages;
+
+/**
+ * For one term of leadership, issues a shard's stamps and gathers its commands into log entries. An
+ * entry costs far more than a command, so entries grow with the load.
+ */
+public final class Proposer {
+  /**
+   * Until it rests, an idle leader logs this often, which moves the closed stamp and the ceiling
+   * on.
+   */
+  private static final long IDLE_ENTRY_MILLIS = 1000;
+
+  private static final long BUSY_MILLIS = 100;
+  private static final int IDLE_ENTRIES_BEFORE_REST = 3;
+
+  /** A replica that restarts knows only the closed stamp of the last entry. */
+  private static final long REST_MILLIS_MAX = 60_000;
+
+  /** Long enough to reach the next idle entry, and about what a failover takes anyway. */
+  private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
+
+  /**
+   * An entry with commands is mostly soon followed by another, and a successor must wait this out.
+   */
+  private static final long BUSY_CEILING_LEAD = 250 * Stamps.MILLISECOND;
+
+  private static final long CEILING_LEAD_MIN = 100 * Stamps.MILLISECOND;
+
+  /** A ceiling further ahead shows that a clock is wrong, and waiting for it would not end. */
+  private static final long START_WAIT_MAX = 3 * Stamps.SECOND;
+
+  private static final long FUTURE_MAX = 30 * Stamps.SECOND;
+
+  /** The longest that a decision waits for an entry to ride with. The log wakes then anyway. */
+  private static final long RIDE_MILLIS = 250;
+
+  private static final int WAITING_COMMANDS_MAX = 20_000;
+  private static final int WAITING_BYTES_MAX = 64 << 20;
+
+  /** An entry this large gains nothing by waiting for more. */
+  private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+  private record Proposal(Entry entry, Promise<Done> applied) {
+    boolean withdrawsCeiling() {
+      return entry.getCeiling() == entry.getClosed();
+    }
+  }
+
+  private final Lane lane;
+  private final Clock wall;
+  private final ReplicatedLog log;
+
+  private final Stages stages;
+  private final int issuer;
+  private final long term;
+  private final Queue<Proposal> inFlight = new ArrayDeque<>();
+
+  private Entry.Builder open = Entry.newBuilder();
+  private Promise<Done> openApplied = new Promise<>();
+  private long openBytes;
+  private boolean entryWanted;
+
+  private boolean flushDue;
+  private boolean hurried;
+
+  private long lastEntryNanos;
+  private boolean ended;
+  private boolean resting;
+  private boolean lastMayRest;
+  private boolean keepingAlive;
+
+  /** The last so many entries served only to move the stamps on. */
+  private int idleEntries;
+
+  private boolean spreads;
+  private boolean rideDue;
+
+  /** How many requests are waiting for a lock to be released. */
+  private int lockWaiters;
+
+  /** Every replica should soon be able to serve reads up to this stamp, which a fork may have. */
+  private long forkPoint;
+
+  /** At or above every stamp issued or promised, by this leader or an earlier one. */
+  private long clock;
+
+  private long ceiling;
+
+  /** How many handovers and splits are under way. */
+  private int yields;
+
+  /** The log's last entry may be one that took the ceiling back. */
+  private boolean ceilingWithdrawn;
+
+  /** The last that the log was told of. */
+  private long era;
+
+  public Proposer(
+      Lane lane, Clock wall, ReplicatedLog log, ShardState state, long term, long inherited) {
+    Progress start = state.progress();
+    stages = state.stages;
+    this.lane = lane;
+    this.wall = wall;
+    this.log = log;
+    this.term = term;
+    issuer = start.getShard().getId();
+    ceiling = inherited;
+    era = start.getEra();
+    forkPoint = start.getClosed();
+    clock = Math.max(start.getClosed(), ceiling);
+    lastEntryNanos = lane.nanos() - IDLE_ENTRY_MILLIS * 1_000_000;
+    keepAlive();
+    lane.onMultipleOf(REST_MILLIS_MAX, this::interruptRest);
+  }
+
+  /**
+   * For a member that has just been elected: at or above all that earlier leaders have promised.
+   */
+  public static long inheritedCeiling(Progress start, ReplicatedLog log) {
+    return Math.max(start.getCeiling(), start.getMayRest() ? log.votersCeiling() : 0);
+  }
+
+  /**
+   * Whether a term that began now would stamp ahead of the clock, and so above what other shards
+   * commit later.
+   */
+  public static boolean wouldStartAhead(Clock wall, long inherited) {
+    long lead = inherited - wall.now();
+    return lead > Stamps.MILLISECOND && lead <= START_WAIT_MAX;
+  }
+
+  /** Runs work that starts another leader, under entries without a ceiling for it to wait for. */
+  public void yielding(Runnable work) {
+    yields++;
+    try {
+      work.run();
+    } finally {
+      yields--;
+    }
+  }
+
+  /** Whether every later leader starts above the applied ceiling, and that of the last rest. */
+  public boolean ceilingHolds() {
+    return !ceilingWithdrawn;
+  }
+
+  boolean hasPassed(long time) {
+    return wall.isAgreed() && wall.now() > time;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public long now() {
+    clock = Math.max(clock, wall.now());
+    return clock;
+  }
+
+  /** A new stamp, above the given one. Its command must be appended before the next await. */
+  long issue(long after) {
+    endRest();
+    advance(after);
+    long before = clock;
+    clock = Stamps.next(clock, issuer);
+    Invariants.check(
+        clock > before && Stamps.isIssuedBy(clock, issuer),
+        "a shard's stamps rise, and are its own");
+    return clock;
+  }
+
+  /** Issues nothing more at or below the stamp. One bad clock must not drag the shard along. */
+  public void advance(long stamp) {
+    if (stamp > clock && stamp > wall.now() + FUTURE_MAX) {
+      throw UNAVAILABLE.because("stamp " + stamp + " lies in the future; check the nodes' clocks");
+    }
+    clock = Math.max(clock, stamp);
+  }
+
+  /** As {@link #advance}, for a stamp that is already a fact. */
+  void witness(long stamp) {
+    clock = Math.max(clock, stamp);
+  }
+
+  void requireRoom() {
+    // Stamped by a clock that stood still while the node was down, a commit would be born old.
+    wall.requireAgreed();
+    if (open.getCommandsCount() >= WAITING_COMMANDS_MAX || openBytes >= WAITING_BYTES_MAX) {
+      throw Failure.Kind.OVERLOADED.because("shard " + issuer + " is overloaded; try again later");
+    }
+  }
+
+  /** Ends once the command is applied, or with {@code NO_REPLY} if the term ends first. */
+  Promise<Done> append(Command command) {
+    open.addCommands(command);
+    openBytes += command.getSerializedSize();
+
+    Promise<Done> applied = nextEntry();
+    if (openBytes >= FULL_ENTRY_BYTES && !hurried) {
+      hurry();
+    }
+    return applied;
+  }
+
+  /**
+   * As {@link #append}, for the decision of a prepare. Its client has been answered, so it waits
+   * for the next entry unless somebody needs it sooner.
+   */
+  Promise<Done> appendDecision(Command decision, Prepared prepare) {
+    endRest();
+    idleEntries = 0;
+    spreads |= prepare.getStamp() <= forkPoint;
+    // Of a commit whose stamp is ahead of the clock, only its entry tells when it was made.
+    boolean ahead = decision.getDecision().getStamp() > wall.now();
+    if (spreads || ahead || lockWaiters > 0 || prepare.getRequest().getStage() != 0) {
+      return append(decision);
+    }
+    open.addCommands(decision);
+    openBytes += decision.getSerializedSize();
+    if (!rideDue) {
+      rideDue = true;
+      lane.onMultipleOf(
+          RIDE_MILLIS,
+          () -> {
+            rideDue = false;
+            entryWanted |= open.getCommandsCount() > 0;
+            flush();
+          });
+    }
+    return openApplied;
+  }
+
+  /** Promises to commit nothing more up to the stamp, and lets every replica know at once. */
+  Promise<Done> close(long stamp) {
+    advance(stamp);
+    forkPoint = Math.max(forkPoint, stamp);
+    spreadNext();
+    return nextEntry();
+  }
+
+  /** Has the followers apply the next entry as soon as they can. */
+  void spreadNext() {
+    spreads = true;
+  }
+
+  /** Ends once an entry proposed after this call is applied, which proves that this still leads. */
+  public Promise<Done> nextEntry() {
+    endRest();
+    idleEntries = 0;
+    if (!entryWanted) {
+      entryWanted = true;
+
+      flushSoon();
+    }
+    return openApplied;
+  }
+
+  /** The entry that the log will apply next. */
+  public Entry oldest() {
+    return inFlight.element().entry();
+  }
+
+  public void oldestApplied() {
+    Proposal oldest = inFlight.remove();
+    ceilingWithdrawn =
+        ceilingWithdrawn
+            && (oldest.withdrawsCeiling()
+                || inFlight.stream().anyMatch(Proposal::withdrawsCeiling));
+    oldest.applied().complete(Done.DONE);
+    flushSoon();
+  }
+
+  public void end() {
+    ended = true;
+    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied));
+    for (Proposal lost : inFlight) {
+      lost.applied().fail(NO_REPLY.because("shard " + issuer + " lost its leader"));
+    }
+  }
+
+  private long millisSinceEntry() {
+    return (lane.nanos() - lastEntryNanos) / 1_000_000;
+  }
+
+  /** All of a node's idle shards log at the same moment, and so share one sync and one packet. */
+  private void keepAlive() {
+    keepingAlive = !ended && !resting;
+    if (!keepingAlive) {
+      return;
+    }
+    if (millisSinceEntry() >= BUSY_MILLIS) {
+      logIdleEntry();
+    }
+    lane.onMultipleOf(IDLE_ENTRY_MILLIS, this::keepAlive);
+  }
+
+  private void logIdleEntry() {
+    if (isIdle() && ++idleEntries >= IDLE_ENTRIES_BEFORE_REST) {
+      open.setMayRest(true);
+      spreads = true;
+      // By then the followers have the entry.
+      lane.schedule(RIDE_MILLIS, this::tryToRest);
+    }
+    entryWanted = true;
+    flush();
+  }
+
+  private boolean isIdle() {
+    return !ended && !entryWanted && inFlight.isEmpty() && open.getCommandsCount() == 0;
+  }
+
+  private void tryToRest() {
+    if (!resting
+        && !ceilingWithdrawn
+        && lastMayRest
+        && isIdle()
+        && era == wall.era()
+        && !stages.inUse()) {
+      resting = log.rest(this::restEnded);
+    }
+  }
+
+  /** For what is about to propose an entry anyway. */
+  private void endRest() {
+    if (resting) {
+      resting = false;
+      log.endRest();
+    }
+  }
+
+  private void restEnded() {
+    clock = Math.max(clock, log.closedAtRest());
+    ceiling = Math.max(ceiling, log.ceilingAtRest());
+    idleEntries = 0;
+    if (!keepingAlive) {
+      keepingAlive = true;
+      lane.onMultipleOf(IDLE_ENTRY_MILLIS, this::keepAlive);
+    }
+    if (resting) {
+      resting = false;
+      entryWanted = true;
+      flush();
+    }
+  }
+
+  private void interruptRest() {
+    if (resting) {
+      endRest();
+      idleEntries = IDLE_ENTRIES_BEFORE_REST;
+      logIdleEntry();
+    }
+    if (!ended) {
+      lane.onMultipleOf(REST_MILLIS_MAX, this::interruptRest);
+    }
+  }
+
+  /** Waits for a lock. Returns false if the patience runs out. */
+  boolean awaitEasing(Locks.Hold hold, Deadline patience) {
+    lane.pace().beginLockWait();
+    try {
+      return awaitLock(hold.eased(), patience);
+    } finally {
+      lane.pace().endLockWait();
+    }
+  }
+
+  /** Waits for what may need a decision to be applied. Returns false if the patience runs out. */
+  public boolean awaitLock(Promise<Done> freed, Deadline patience) {
+    lockWaiters++;
+    entryWanted |= open.getCommandsCount() > 0;
+    flushSoon();
+    try {
+      return freed.endsBy(patience);
+    } finally {
+      lockWaiters--;
+    }
+  }
+
+  /** Proposes what has been appended without waiting for the beat. */
+  void hurry() {
+    entryWanted |= open.getCommandsCount() > 0;
+    hurried = entryWanted;
+    flushSoon();
+  }
+
+  private void flushSoon() {
+    if (!mayFlush()) {
+      return;
+    }
+    if (hurried || !lane.pace().gathers()) {
+      lane.execute(this::flush);
+    } else if (!flushDue) {
+      flushDue = true;
+      lane.onMultipleOf(
+          Pace.BEAT_MILLIS,
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
+  }
+
+  private boolean mayFlush() {
+    return !ended && entryWanted && inFlight.size() < ReplicatedLog.PROPOSALS_IN_FLIGHT_MAX;
+  }
+
+  private void flush() {
+    if (!mayFlush()) {
+      return;
+    }
+    long current = wall.era();
+    if (current != 0 && current != era) {
+      era = current;
+      open.setEra(era);
+      spreads = true;
+      wall.recall(ceiling);
+    }
+    // A stamp of its own, so that no two entries share a key in the journal.
+    long closed = issue(0);
+    long now = wall.now();
+    long lead = open.getCommandsCount() > 0 ? BUSY_CEILING_LEAD : CEILING_LEAD;
+    ceiling = Math.max(ceiling, Math.max(now + lead, closed + CEILING_LEAD_MIN));
+    ceilingWithdrawn |= yields > 0;
+    Entry entry =
+        open.setClosed(closed)
+            .setCeiling(yields > 0 ? closed : ceiling)
+            .setAhead(Math.max(0, closed - now))
+            .build();
+    lastEntryNanos = lane.nanos();
+    lastMayRest = entry.getMayRest();
+    inFlight.add(new Proposal(entry, openApplied));
+    open = Entry.newBuilder();
+    openApplied = new Promise<>();
+    openBytes = 0;
+    entryWanted = false;
+    hurried = false;
+    log.propose(term, entry.toByteArray());
+    if (spreads) {
+      spreads = false;
+      log.spread();
+    }
+  }
+}

@@ -1,0 +1,318 @@
+package org.branchgraph.core.shard.read;
+
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Contention;
+import org.branchgraph.core.shard.Freshness;
+import org.branchgraph.core.shard.GetRequest;
+import org.branchgraph.core.shard.LayerPages;
+import org.branchgraph.core.shard.LayerPagesMessage;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.Progress;
+import org.branchgraph.core.shard.Reads;
+import org.branchgraph.core.shard.RefreshRequest;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.leader.Proposer;
+import org.branchgraph.core.shard.leader.ReadLeases;
+import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.LayerHolds;
+import org.branchgraph.core.shard.state.Locks;
+import org.branchgraph.core.store.CacheMiss;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a replica's two reads: {@code get} for transactions, and {@code scan} for jobs and for the
+ * past. It answers at a stamp only when nothing more can commit below it.
+ */
+public final class ReplicaReads {
+  private static final long WAIT_MILLIS = 1000;
+  private static final int SPANS_PER_TURN = 16;
+  private static final int GET_BYTES_MAX = 2 << 20;
+  private static final long SLOW_TURN_NANOS = 100_000;
+
+  private final Replica replica;
+
+  public ReplicaReads(Replica replica) {
+    this.replica = replica;
+  }
+
+  /**
+   * Reads a few entities from their rows, in one step. Null if that would take a wait or a scan, or
+   * if something is wrong: {@link ShardCalls#GET} then waits, or says what.
+   *
+   * @param recent whether to read as {@link Freshness#RECENT} does
+   */
+  public @Nullable LayerPages get(
+      int layer, long wanted, boolean recent, List<Span> spans, int limit) {
+    long closed = replica.state.closed();
+    long stamp = recent ? Math.max(wanted, closed) : wanted;
+    long safe = replica.state.safe(layer);
+    if (spans.size() > SPANS_PER_TURN || (stamp > closed && !replica.isLeader())) {
+      return null;
+    }
+    List<Page> pages = new ArrayList<>(spans.size());
+    try {
+      requireReadable(layer, spans, stamp, false);
+      if (stamp > safe && !isSettled(layer, spans, stamp)) {
+        return null;
+      }
+      for (int i = 0, bytes = 0; i < spans.size(); i++) {
+        Span span = spans.get(i);
+        Page page = LayerScan.get(replica, layer, span, span.since(), stamp, limit);
+        bytes += page.bytes();
+        if (bytes > GET_BYTES_MAX) {
+          return null;
+        }
+        pages.add(page);
+      }
+    } catch (CacheMiss | Failure e) {
+      return null;
+    }
+    replica.load().noteRead();
+    return describe(pages, layer, stamp, Math.max(stamp, safe), null, false);
+  }
+
+  /** It does not wait: a read that has to gets a fiber. */
+  public Promise<LayerPagesMessage> get(GetRequest request) {
+    List<Span> spans = Span.of(request.getSpansList());
+    LayerPages found =
+        request.getContent() || request.getFreshness() == Freshness.LATEST
+            ? null
+            : get(
+                request.getLayer(),
+                request.getStamp(),
+                request.getFreshness() == Freshness.RECENT,
+                spans,
+                request.getLimit());
+    return found != null
+            && (request.getRoom() == 0
+                || Pages.weight(found.pages()) <= (long) Pages.COPIES * request.getRoom())
+        ? Promise.of(found.toMessage())
+        : replica.lane.spawn(() -> getInTurn(request, spans).toMessage());
+  }
+
+  private LayerPages getInTurn(GetRequest request, List<Span> spans) {
+    int layer = request.getLayer();
+    ScanSpec spec =
+        ScanSpec.newBuilder()
+            .setLayer(layer)
+            .setLimit(request.getLimit())
+            .setContent(request.getContent())
+            .setRoom(request.getRoom())
+            .build();
+    boolean usesRows = prefetch(spec, spans);
+    long stamp = request.getStamp();
+    if (request.getFreshness() != Freshness.LATEST) {
+      long at =
+          request.getFreshness() == Freshness.RECENT
+              ? Math.max(stamp, replica.state.closed())
+              : stamp;
+      return read(spec, spans, at, at, usesRows, false);
+    }
+    ReadLeases leases = new ReadLeases(replica, layer);
+    Contention contended = leases.acquire(request.getStrong(), spans);
+    if (contended != null) {
+      return LayerPages.turnedBack(contended);
+    }
+    long settled = Math.max(stamp, leases.latest());
+    long at = stamp == 0 || request.getStrong().getForward() ? settled : stamp;
+    return read(spec, spans, at, settled, usesRows, leases.tookAny());
+  }
+
+  /** Waits for whatever it needs. */
+  public LayerPages scan(ScanSpec spec, List<Span> spans) {
+    long settled = spec.getSettledAt() == 0 ? spec.getStamp() : spec.getSettledAt();
+    return read(spec, spans, spec.getStamp(), settled, prefetch(spec, spans), false);
+  }
+
+  /** Returns whether the read goes through the rows. */
+  private boolean prefetch(ScanSpec spec, List<Span> spans) {
+    boolean usesRows =
+        LayerScan.canUseRows(spec) && (spans.size() <= SPANS_PER_TURN || isLeadersOwn(spec));
+    if (usesRows) {
+      replica.rows.prefetch(spec.getLayer(), spans);
+    }
+    replica.types.prepare(spec.getLayer(), spans);
+    return usesRows;
+  }
+
+  private LayerPages read(
+      ScanSpec spec, List<Span> spans, long stamp, long settled, boolean usesRows, boolean leased) {
+    int layer = spec.getLayer();
+    awaitSettled(layer, spans, settled);
+    requireReadable(layer, spans, stamp, spec.getPinned());
+    if (spec.hasCatalogVersion()
+        && spec.getCatalogVersion() < replica.horizon().getCatalogVersion()) {
+      throw WRONG_SHARD.because("this node's copy of the catalog is too old for that stamp");
+    }
+    replica.load().noteRead();
+
+    Shard shard = replica.shard();
+    // A mirror's stamps are another cluster's, of which the closed stamp says nothing.
+    long known = spec.getSettledAt() == 0 ? Math.max(settled, replica.state.safe(layer)) : stamp;
+    long[] positions = replica.types.positionsFor(layer, spans);
+    LayerScan scan = new LayerScan(replica, spec, stamp, positions);
+    boolean isShort = spans.size() <= SPANS_PER_TURN;
+    boolean onLane = (isShort || usesRows) && spans.stream().allMatch(Span::isWithinEntity);
+    int restores = replica.restores();
+    List<Page> pages = onLane ? readOnLane(scan, spans, shard.getTo()) : null;
+    if (pages == null || !isShort) {
+      if (pages == null) {
+        LayerScan anew = scan.forWorker();
+        pages = replica.lane.offload(() -> anew.pages(spans, shard.getTo())).await();
+        scan = anew;
+      }
+      replica.requireSameState(restores, shard);
+      requireReadable(layer, spans, stamp, spec.getPinned());
+    }
+    long validUntil = Math.max(stamp, Math.min(known, scan.validUntil()));
+    return describe(pages, layer, stamp, validUntil, scan, leased);
+  }
+
+  private LayerPages describe(
+      List<Page> pages,
+      int layer,
+      long stamp,
+      long validUntil,
+      @Nullable LayerScan scan,
+      boolean leased) {
+    Progress progress = replica.state.progress();
+    Shard shard = progress.getShard();
+    return new LayerPages(
+        pages,
+        stamp,
+        validUntil,
+        scan == null ? 0 : scan.newest(),
+        progress.getHorizon().getReads(),
+        replica.aheadAt(stamp),
+        validUntil >= progress.getEraStart() ? progress.getEra() : 0,
+        progress.getEraStart(),
+        progress.getForgottenIn(),
+        shard.getFrom() <= Keys.firstPosition(layer)
+            && shard.getTo() >= Keys.firstPosition(layer + 1),
+        replica.state.layer(layer).getLife() == LayerState.Life.RETIRED,
+        leased,
+        scan == null ? 0 : scan.roomNeeded(),
+        null);
+  }
+
+  /** Any other long read is a job's, which would only push the rows in use out of the cache. */
+  private boolean isLeadersOwn(ScanSpec spec) {
+    return replica.isLeader() && !spec.getPinned();
+  }
+
+  /** Null if it needs the disk. A long read gives way, so as not to hold up commits. */
+  private @Nullable List<Page> readOnLane(LayerScan scan, List<Span> spans, long end) {
+    scan.forbidWaiting();
+    try {
+      if (spans.size() <= SPANS_PER_TURN) {
+        return scan.pages(spans, end);
+      }
+      List<Page> pages = new ArrayList<>(spans.size());
+      for (List<Span> some : Lists.partition(spans, SPANS_PER_TURN)) {
+        long began = replica.lane.nanos();
+        pages.addAll(scan.pages(some, end));
+        if (replica.lane.nanos() - began > SLOW_TURN_NANOS) {
+          replica.lane.sleep(0);
+        }
+      }
+      return pages;
+    } catch (CacheMiss e) {
+      return null;
+    }
+  }
+
+  public void refresh(RefreshRequest request) {
+    int layer = request.getLayer();
+    Reads reads = request.getReads();
+    List<Span> spans = Span.of(reads.getSpansList());
+    replica.rows.prefetch(layer, spans);
+    if (request.getLatest()) {
+      replica.log().confirmLead().await();
+    }
+    long stamp = request.getLatest() ? new ReadLeases(replica, layer).latest() : request.getStamp();
+    awaitSettled(layer, spans, stamp);
+    replica.requireHolds(Footprint.ofReads(layer, spans));
+    requireReadable(layer, spans, reads.getSince(), false);
+    // A prepare that was waited for may have been decided at a higher stamp.
+    if (LayerScan.changed(
+        replica, layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp, any -> true)) {
+      throw CONFLICT.because("another commit changed what this transaction read; run it again");
+    }
+  }
+
+  /** Waits until the store holds every version of the spans that there will be up to the stamp. */
+  public void awaitSettled(int layer, List<Span> spans, long stamp) {
+    if (stamp <= replica.state.safe(layer)) {
+      return;
+    }
+    LayerHolds.requireReadable(replica.state.layer(layer), stamp);
+    Footprint footprint = Footprint.ofReads(layer, spans);
+    Deadline patience = null;
+    while (true) {
+      while (!promises(stamp)) {
+        replica.requireLeader().proposer.nextEntry().await();
+      }
+      Locks.Hold pending = pendingAt(footprint, stamp);
+      if (pending == null) {
+        return;
+      }
+      patience = patience == null ? replica.lane.deadline(WAIT_MILLIS) : patience;
+      // A follower hears of a decision late, and sends the reader on.
+      if (!replica.requireLeader().proposer.awaitLock(pending.released, patience)) {
+        throw UNAVAILABLE.because("timed out waiting for a commit in progress");
+      }
+    }
+  }
+
+  /** Whether {@link #awaitSettled} would return at once. */
+  private boolean isSettled(int layer, List<Span> spans, long stamp) {
+    LayerHolds.requireReadable(replica.state.layer(layer), stamp);
+    return promises(stamp) && pendingAt(Footprint.ofReads(layer, spans), stamp) == null;
+  }
+
+  /** Stamps no more commits at or below the stamp, and says whether a later leader will know. */
+  private boolean promises(long stamp) {
+    if (stamp <= replica.state.closed()) {
+      return true;
+    }
+    Proposer proposer = replica.requireLeader().proposer;
+    proposer.advance(stamp);
+    return proposer.ceilingHolds()
+        && (stamp <= replica.state.progress().getCeiling()
+            || stamp <= replica.log().ceilingAtRest());
+  }
+
+  private Locks.@Nullable Hold pendingAt(Footprint read, long stamp) {
+    return replica.locks.hasCommits()
+        ? replica.locks.clashing(read, hold -> hold.stamp <= stamp)
+        : null;
+  }
+
+  public void requireReadable(int layer, List<Span> spans, long stamp, boolean pinned) {
+    for (int i = 0; i < spans.size(); i++) {
+      replica.requireHolds(spans.get(i).position(layer));
+    }
+    if (replica.state.layer(layer).getLife() == LayerState.Life.DROPPED) {
+      throw EXPIRED.because("the branch was deleted, and its records are gone");
+    }
+    if (!pinned) {
+      replica.requireRetained(stamp);
+    }
+  }
+}

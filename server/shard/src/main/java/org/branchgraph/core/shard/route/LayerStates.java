@@ -1,0 +1,33 @@
+package org.branchgraph.core.shard.route;
+
+import java.util.List;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
+
+/** Tells shards what has become of a layer: deleted, restored, erased, or taken over by a job. */
+public final class LayerStates {
+  private LayerStates() {}
+
+  /** Returns once every shard of the layer has logged it, with what each then said of itself. */
+  public static List<ReplicaStatus> tell(Router router, LayerState state, Deadline deadline) {
+    return router.routed(
+        deadline,
+        map ->
+            Promise.awaitAll(
+                map.shardsOf(state.getLayer()).stream()
+                    .map(shard -> router.lane().spawn(() -> tell(router, shard, state, deadline)))
+                    .toList()));
+  }
+
+  private static ReplicaStatus tell(
+      Router router, Shard shard, LayerState state, Deadline deadline) {
+    Upkeep upkeep = Upkeep.newBuilder().setLayer(state).build();
+    ReplicaStatus told = router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline);
+    return Router.requireUnsplit(state.getLayer(), shard, told);
+  }
+}

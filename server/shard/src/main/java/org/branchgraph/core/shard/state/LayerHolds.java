@@ -1,0 +1,67 @@
+package org.branchgraph.core.shard.state;
+
+import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
+
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.LayerHold;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.Rewrite;
+
+/**
+ * The rules of a {@link LayerHold}, under which one commit of any size is written in pieces. A hold
+ * is like a prepare on the whole layer, whose writes and decision are kept elsewhere.
+ */
+public final class LayerHolds {
+  private LayerHolds() {}
+
+  /**
+   * What a layer's state becomes when it is told another. Holds only move forward, so a message
+   * that is late or repeated does nothing, and they outlast the branch's deletion.
+   */
+  static LayerState next(LayerState state, LayerState told) {
+    if (!told.hasHold()) {
+      LayerState.Builder next =
+          told.toBuilder()
+              .setWritersChangedIn(
+                  Math.max(state.getWritersChangedIn(), told.getWritersChangedIn()));
+      return (state.hasHold() ? next.setHold(state.getHold()) : next).build();
+    }
+    LayerHold old = state.getHold();
+    LayerHold.Builder hold = told.getHold().toBuilder();
+    if (hold.getPhase() == LayerHold.Phase.SEALED) {
+      hold.setReadableUntil(told.getSince());
+    }
+    boolean later =
+        hold.getEpoch() == old.getEpoch()
+            ? hold.getPhaseValue() > old.getPhaseValue()
+            : hold.getEpoch() > old.getEpoch();
+    return state.toBuilder().setLayer(told.getLayer()).setHold(later ? hold.build() : old).build();
+  }
+
+  /** The stamp above which the layer may have part of a commit. */
+  static long readableUntil(LayerState state) {
+    long until = state.getHold().getReadableUntil();
+    return until == 0 ? Long.MAX_VALUE : until;
+  }
+
+  public static void requireReadable(LayerState state, long stamp) {
+    if (stamp > readableUntil(state)) {
+      throw held();
+    }
+  }
+
+  public static void requireWritable(LayerState state) {
+    if (state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED) {
+      throw held();
+    }
+  }
+
+  static boolean admitsPiece(LayerState state, Rewrite piece) {
+    LayerHold hold = state.getHold();
+    return hold.getEpoch() == piece.getEpoch() && hold.getPhase() == LayerHold.Phase.DECIDED;
+  }
+
+  private static Failure held() {
+    return LOCKED.because("a large merge is being written to the branch; try again shortly");
+  }
+}

@@ -1,0 +1,100 @@
+package org.branchgraph.core.sync;
+
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.api.SyncTargetGrpc;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.Names;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.sync.backup.Restorer;
+import org.branchgraph.core.sync.receive.Inbox;
+import org.branchgraph.core.sync.receive.Reports;
+import org.branchgraph.core.sync.receive.Settler;
+import org.branchgraph.core.sync.send.Source;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Serves both ends of sync on one lane. */
+public final class SyncApi {
+  private static final String DEFAULT_ORIGIN = "origin";
+
+  private SyncApi() {}
+
+  /** The gate bounds the lane's long jobs. The listener is told whenever chunks are asked for. */
+  public static void register(Api api, Gateway gateway, Gate gate, Runnable sending) {
+    Source source = new Source(gateway);
+    // Pins hold disk space, so a reader may not set them.
+    api.serve(SyncSourceGrpc.getPlanMethod(), Caller.Role.WRITER, source::plan);
+    api.serve(SyncSourceGrpc.getReleaseMethod(), Caller.Role.WRITER, source::release);
+    api.serve(
+        SyncSourceGrpc.getListPartnersMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> Reports.partners(gateway.catalog().refresh(deadline)));
+    api.serve(
+        SyncSourceGrpc.getForgetPartnerMethod(),
+        Caller.Role.ADMIN,
+        (caller, request, deadline) ->
+            source.forget(request.getId(), gateway.change(caller, request, deadline)));
+    api.serve(
+        SyncSourceGrpc.getCutChunksMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> {
+          sending.run();
+          return gate.pass(deadline, () -> source.cut(request, deadline));
+        });
+    registerTarget(api, gateway, gate);
+  }
+
+  private static void registerTarget(Api api, Gateway gateway, Gate gate) {
+    api.serve(
+        SyncTargetGrpc.getGetHoldingsMethod(),
+        Caller.Role.PARTNER,
+        (caller, asked, deadline) ->
+            Reports.holdings(gateway.catalog().refresh(deadline), origin(caller, asked.getName())));
+    api.serve(
+        SyncTargetGrpc.getApplyChunksMethod(),
+        Caller.Role.PARTNER,
+        (caller, request, deadline) -> {
+          String origin = origin(caller, request.getOrigin().getName());
+          return gate.pass(
+              deadline, () -> new Inbox(gateway, caller).apply(origin, request, deadline));
+        });
+    api.serve(
+        SyncTargetGrpc.getSettleMethod(),
+        Caller.Role.PARTNER,
+        (caller, request, deadline) -> {
+          String origin = origin(caller, request.getOrigin().getName());
+          return gate.pass(
+              deadline, () -> new Settler(gateway, caller, origin, deadline).settle(request));
+        });
+    api.serve(
+        SyncTargetGrpc.getRestoreMethod(),
+        Caller.Role.ADMIN,
+        (caller, asked, deadline) ->
+            new Restorer(gateway, origin(caller, asked.getOrigin()), asked.getManifestsList())
+                .restore(gateway.change(caller, asked, deadline)));
+    api.serve(
+        SyncTargetGrpc.getGetSyncProgressMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) ->
+            Reports.progress(gateway.catalog().view(), gateway.clock().now()));
+  }
+
+  /** A partner's token is good for its own name only. */
+  private static String origin(Caller caller, String asked) {
+    boolean partner = caller.role() == Caller.Role.PARTNER;
+    String usual = partner ? caller.user() : DEFAULT_ORIGIN;
+    String origin = asked.isEmpty() ? usual : asked;
+    if (partner && !origin.equals(usual)) {
+      throw DENIED.because(
+          "this token may write only the mirrors under '" + usual + "/'; leave out --as");
+    }
+    Names.check("source", origin);
+    if (origin.contains("/")) {
+      throw INVALID_ARGUMENT.because("the name that mirrors go under may hold no '/'");
+    }
+    return origin;
+  }
+}

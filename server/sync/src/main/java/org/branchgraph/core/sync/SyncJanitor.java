@@ -1,0 +1,74 @@
+package org.branchgraph.core.sync;
+
+import java.util.Map;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.sync.backup.Freeze;
+import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.KeptBases;
+import org.branchgraph.core.sync.receive.Arrival;
+import org.branchgraph.core.sync.receive.Bookings;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Clears away what sync left on a partner and nobody has come back for. */
+public final class SyncJanitor {
+  private static final long PERIOD_MILLIS = 60_000;
+  private static final long DAY = 86_400 * Stamps.SECOND;
+  private static final long DELIVERY_KEPT = 30 * DAY;
+  private static final long HIDDEN_COPY_KEPT = 7 * DAY;
+
+  private static final long FREEZE_KEPT = 30 * Stamps.SECOND;
+
+  private SyncJanitor() {}
+
+  public static void register(Gateway gateway, Duties duties) {
+    duties.every(PERIOD_MILLIS, () -> sweep(gateway));
+  }
+
+  private static void sweep(Gateway gateway) {
+    long now = gateway.clock().now();
+    gateway
+        .catalog()
+        .change(
+            gateway.lane().deadline(PERIOD_MILLIS),
+            update -> {
+              Bookings bookings = new Bookings(gateway, Caller.SYSTEM, update, 0);
+              long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
+              for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
+                if (arrival.delivery().getOpenedAt() < abandoned) {
+                  bookings.drop(arrival);
+                }
+              }
+              sweepCopies(update, now);
+              new Freeze(gateway).end(update, now - FREEZE_KEPT);
+            });
+  }
+
+  private static void sweepCopies(Catalog.Update update, long now) {
+    CatalogView catalog = update.unguarded();
+    Retained retained = new Retained(catalog);
+    KeptBases bases = new KeptBases(catalog);
+    long stale = Ages.at(catalog, now).ago(HIDDEN_COPY_KEPT);
+    for (Map.Entry<String, Copy> row : catalog.rows(Copies.TABLE, "").entrySet()) {
+      int layer = Integer.parseInt(row.getKey());
+      Copy copy = row.getValue();
+      Copies.Held held = Copies.at(catalog, layer);
+      if (catalog.branch(layer) == null && update.branch(layer) == null) {
+        Copies.forget(update, layer, copy);
+      } else if (held != null
+          && held.isHidden()
+          && copy.getWriter().isEmpty()
+          && copy.getTouchedAt() < stale
+          && retained.forkPoints(held.branch()).isEmpty()
+          && !bases.areIn(held)
+          && held.equals(Copies.at(update, layer))) {
+        Copies.delete(update, layer, now);
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package org.branchgraph.core.sync.backup;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.HexFormat;
+import java.util.List;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.sync.BackupContents;
+
+/** The source's record of what its last backups hold, by their stamps. */
+public final class BackupLog {
+  private static final Table<BackupContents> TABLE = new Table<>("backup", BackupContents.parser());
+  private static final int BACKUPS_KEPT = 32;
+
+  private BackupLog() {}
+
+  /** Empty unless a recorded backup has the stamp, and the cluster still has all its commits. */
+  public static BackupContents at(CatalogView catalog, long stamp) {
+    BackupContents contents = catalog.get(TABLE, key(stamp));
+    return contents == null || LostCommits.mayBeIn(catalog, stamp)
+        ? BackupContents.getDefaultInstance()
+        : contents;
+  }
+
+  /** The backup that this one goes on from stays too, for others that may do the same. */
+  public static void add(Catalog.Update update, long stamp, long since, BackupContents contents) {
+    if (update.get(TABLE, key(stamp)) != null) {
+      throw UNAVAILABLE.because("another backup has just taken the same stamp; try again");
+    }
+    List.copyOf(update.unguarded().rows(TABLE, "").keySet()).reversed().stream()
+        .skip(BACKUPS_KEPT - 1)
+        .filter(old -> !old.equals(key(since)))
+        .forEach(old -> update.remove(TABLE, old));
+    update.put(TABLE, key(stamp), contents);
+  }
+
+  private static String key(long stamp) {
+    return HexFormat.of().toHexDigits(stamp);
+  }
+}

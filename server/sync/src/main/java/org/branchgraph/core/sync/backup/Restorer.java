@@ -1,0 +1,221 @@
+package org.branchgraph.core.sync.backup;
+
+import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Origins;
+import org.branchgraph.api.RestoreResult;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.ForeignStamps;
+import org.branchgraph.core.branch.Lifecycle;
+import org.branchgraph.core.branch.Names;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.OldImports;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.sync.Copy;
+import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.Descents;
+import org.branchgraph.core.sync.lineage.KnownLosses;
+import org.branchgraph.core.sync.lineage.Predecessors;
+import org.branchgraph.core.sync.lineage.SyncPins;
+import org.branchgraph.core.sync.receive.Arrival;
+import org.branchgraph.core.sync.receive.Bookings;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/**
+ * Makes an origin's mirrors the cluster's own branches. No record moves: the layers are declared
+ * writable and take their source's names, in one catalog update.
+ */
+public record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
+  public RestoreResult restore(ClientChange change) {
+    Receipt receipt;
+    try {
+      receipt = change.prepareAndMake(() -> prepare(change));
+    } catch (Failure failure) {
+      // The janitor does this too, if it fails.
+      gateway.lane().start(() -> thaw(change.deadline())).settle();
+      throw failure;
+    }
+    RestoreResult result = Protos.parse(RestoreResult.parser(), receipt.getReply());
+    new Lifecycle(gateway).awaitShards(Set.of(Charter.MAIN), change.deadline());
+    return result;
+  }
+
+  private void thaw(Deadline deadline) {
+    gateway.catalog().change(deadline, update -> new Freeze(gateway).end(update, Long.MAX_VALUE));
+    new Lifecycle(gateway).awaitShards(Set.of(Charter.MAIN), deadline);
+  }
+
+  private ClientChange.Body prepare(ClientChange change) {
+    Deadline deadline = change.deadline();
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    List<Copies.Held> copies = Copies.under(catalog, origin);
+    List<Copies.Held> mirrors = copies.stream().filter(each -> !each.isHidden()).toList();
+    if (mirrors.isEmpty()) {
+      throw NOT_FOUND.because("there is no mirror under '" + origin + "/' to restore");
+    }
+    ManifestReader backup = new ManifestReader(catalog, origin, manifests);
+    Optional<Branch> replaced =
+        Optional.ofNullable(catalog.branchNamed(Charter.MAIN))
+            .filter(main -> mirrors.stream().map(backup::nameOf).anyMatch(Charter.MAIN::equals));
+    // A cluster that is in use must not be frozen, even briefly.
+    replaced.ifPresent(main -> requireEmpty(main, deadline));
+    long newest = copies.stream().mapToLong(Copies.Held::last).max().orElseThrow();
+    ForeignStamps.overtake(gateway, newest, deadline);
+    List<Branch> branches = copies.stream().map(Copies.Held::branch).toList();
+    long settledAt = new Snapshots(gateway).settle(branches, deadline);
+    long epoch = replaced.map(main -> new Freeze(gateway).begin(main, deadline)).orElse(0L);
+    replaced.ifPresent(main -> requireEmpty(main, deadline));
+    return update -> {
+      replaced.ifPresent(main -> Freeze.requireUnbroken(update, main, epoch));
+      branches.forEach(branch -> change.requireUnchanged(update, branch));
+      return Receipt.newBuilder().setReply(convert(update, copies, settledAt).toByteString());
+    };
+  }
+
+  private void requireEmpty(Branch main, Deadline deadline) {
+    long stamp = new Snapshots(gateway).settle(List.of(main), deadline);
+    View view = Snapshots.view(gateway.catalog().view(), main, stamp);
+    for (Span span = Spans.all(); span != null; ) {
+      Difference.Slice slice =
+          new Difference(gateway, Delta.NOTHING, view).page(span, 16, deadline);
+      if (!slice.links().isEmpty() || !slice.entities().stream().allMatch(Restorer::isBareRoot)) {
+        throw ALREADY_EXISTS.because(
+            "'main' holds data; restore into a new cluster, or use `sync --apply` for mirrors");
+      }
+      span = slice.resume().isEmpty() ? null : Spans.between(slice.resume(), span.getTo());
+    }
+  }
+
+  private static boolean isBareRoot(EntityChange entity) {
+    return entity.getId().equals(Keys.ROOT)
+        && entity.getAfter().getPropsCount() == 0
+        && entity.getAfter().getContentSize() == 0;
+  }
+
+  private RestoreResult convert(Catalog.Update update, List<Copies.Held> copies, long settledAt) {
+    if (!copies.equals(Copies.under(update, origin))
+        || copies.stream().anyMatch(each -> !each.copy().getWriter().isEmpty())) {
+      throw INVALID_ARGUMENT.because(
+          "a sync into '" + origin + "/' is unfinished; apply the rest of its files first");
+    }
+    ManifestReader backup = new ManifestReader(update.unguarded(), origin, manifests);
+    long now = gateway.clock().now();
+    RestoreResult.Builder restored = RestoreResult.newBuilder();
+    for (Copies.Held copy : copies) {
+      Manifest.Entry entry = backup.entryOf(copy);
+      Copies.forget(update, copy.layer(), copy.copy());
+
+      if (copy.isHidden() && entry.hasMirrorOf()) {
+        // Its own source's next sync goes on from it, unless it may lack records.
+        if (copy.branch().getPublishedList().stream()
+            .anyMatch(each -> each.getDamagedUntil() != 0)) {
+          update.put(copy.branch().toBuilder().setIncomplete(true).setWholeUntil(copy.last()));
+        }
+        Copy.Builder mirror = copy.copy().toBuilder().clearPredecessors().clearInheritedUntil();
+        Copies.add(
+            update,
+            copy.layer(),
+            mirror.setOrigin(entry.getOrigin()).setSource(entry.getMirrorOf()));
+      } else if (copy.isHidden()) {
+        update.put(writable(update, copy, entry, settledAt).setDeletedAt(now));
+        if (entry.getName().isEmpty()) {
+          backup.pin(update, copy);
+        }
+      } else {
+        String name = backup.nameOf(copy);
+        takeName(update, name);
+        Branch.Builder branch =
+            writable(update, copy, entry, settledAt)
+                .setName(name)
+                .setOwner(entry.getOwner())
+                .clearWriters()
+                .addAllWriters(entry.getWritersList());
+        update.put(Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
+        SyncPins.pinRestored(update, copy.layer(), copy.last());
+        backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
+        restored
+            .addBranchesBuilder()
+            .setName(name)
+            .setSnapshot(Snapshots.of(copy.layer(), settledAt));
+      }
+    }
+    Predecessors.succeed(update, copies, manifests);
+    KnownLosses losses = new KnownLosses(update);
+    manifests.forEach(each -> each.getLossesList().forEach(l -> losses.add(l.getOrigin(), l)));
+    backup.pinBases(update);
+    discardOtherAttempts(update, now);
+    if (!manifests.stream().anyMatch(Manifest::getComplete)) {
+      OldImports.surveyAgain(update);
+    }
+    return restored.build();
+  }
+
+  /** What refused or interrupted restores of other backups have loaded. */
+  private void discardOtherAttempts(Catalog.Update update, long now) {
+    Predicate<String> abandoned = other -> Origins.isRestoring(other) && !other.equals(origin);
+    Bookings bookings = new Bookings(gateway, Caller.SYSTEM, update, 0);
+    Arrival.under(update.unguarded(), "").stream()
+        .filter(arrival -> abandoned.test(arrival.delivery().getOrigin()))
+        .forEach(bookings::drop);
+    update
+        .unguarded()
+        .rows(Copies.TABLE, "")
+        .forEach(
+            (layer, copy) -> {
+              if (abandoned.test(copy.getOrigin())) {
+                Copies.delete(update, Integer.parseInt(layer), now);
+              }
+            });
+  }
+
+  /** A branch that has run out since gets the time that it had left, or it would go at once. */
+  private static long timeToLive(Manifest.Entry entry, long now) {
+    long end = entry.getExpiresAt();
+    return end == 0 ? 0 : Math.max(1, end - (end > now ? now : entry.getStamp()));
+  }
+
+  private static Branch.Builder writable(
+      Catalog.Update update, Copies.Held copy, Manifest.Entry entry, long settledAt) {
+    return copy.branch().toBuilder()
+        .setDescent(new Descents(update.unguarded()).of(copy.branch()))
+        .setRestoredAt(copy.last())
+        .setMirror(false)
+        .setCopiedFrom(entry.getOrigin())
+        .addAllCopied(entry.getOrigin().isEmpty() ? List.of() : copy.branch().getPublishedList())
+        .clearPublished()
+        .setSettledAt(settledAt);
+  }
+
+  private void takeName(Catalog.Update update, String name) {
+    Names.check("branch", name);
+    Branch holder = update.branchNamed(name);
+    if (holder != null && !name.equals(Charter.MAIN)) {
+      throw ALREADY_EXISTS.because("the branch '" + name + "' exists; restore into a new cluster");
+    } else if (holder != null) {
+      new Lifecycle(gateway).markDeleted(update, holder);
+    }
+  }
+}

@@ -1,0 +1,415 @@
+package org.branchgraph.core.sync.chunk;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.graph.ContentRef;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.sync.Cargo;
+import org.branchgraph.core.sync.lineage.Descents;
+import org.branchgraph.core.sync.lineage.Markers;
+import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** Cuts chunks out of one run. */
+public final class Cutter {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  /** A chunk's span and cargo. */
+  public record Cut(Span span, Cargo cargo) {}
+
+  /** The trails of a span's first records, and where they end. */
+  private record Trails(List<Trail> list, ByteString end, boolean beforeLongTrail) {
+    Trails(List<Trail> list, ByteString end) {
+      this(list, end, false);
+    }
+  }
+
+  private final Gateway gateway;
+  private final Lookups lookups;
+  private final View base;
+  private final long since;
+  private final List<Long> stops;
+  private final Function<Long, View> viewAt;
+
+  /** For a scenario's run. Without a parent, old values are read with the new at no cost. */
+  private final boolean sampled;
+
+  /** The copy may have published all up to {@code since}, so every record gets a later stamp. */
+  public Cutter(
+      Gateway gateway,
+      Lookups lookups,
+      View base,
+      long since,
+      List<Long> stops,
+      Function<Long, View> viewAt) {
+    this.gateway = gateway;
+    this.lookups = lookups;
+    this.base = base;
+    this.since = since;
+    this.stops = stops;
+    this.viewAt = viewAt;
+    sampled = stops.size() == 1 && viewAt.apply(stops.getFirst()).layers().size() > 1;
+  }
+
+  /** The chunk that starts where the span does. */
+  public Cut cut(Span span, int recordsMax, Deadline deadline) {
+    SortedMap<Long, Long> committed = new TreeMap<>();
+    Span wanted = Bounds.records(span);
+    ByteString first = wanted.getFrom();
+    ByteString last = Bounds.pieceKey(span.getTo());
+    Trails found =
+        first.equals(Bounds.pieceKey(span.getFrom())) || first.equals(last)
+            ? new Trails(List.of(), first, true)
+            : trails(
+                last == null ? wanted : Spans.between(first, last),
+                recordsMax,
+                committed,
+                deadline);
+    boolean piece = found.beforeLongTrail() && found.end().equals(first);
+    if (piece) {
+      found = piece(first, Bounds.firstStamp(span, first), committed, deadline);
+    }
+    Span within =
+        Spans.between(span.getFrom(), Comparators.min(found.end(), span.getTo(), Spans.ORDER));
+    Trails taken = fill(withoutLocal(found.list()), within, recordsMax, piece);
+    List<Version> records = new ArrayList<>();
+    taken.list().forEach(trail -> records.addAll(trail.versions()));
+    long bytes = records.stream().mapToLong(Cutter::cargoBytes).sum();
+    deadline.account().cover(ChunkFormat.weight(bytes, records.size()), deadline);
+    addContent(records, found.list(), deadline);
+    records.replaceAll(this::withGlobalName);
+    records.stream()
+        .mapToLong(Remains::writtenAt)
+        .forEach(stamp -> committed.remove(Runs.stopOf(stops, stamp), stamp));
+    Cargo.Builder cargo =
+        Cargo.newBuilder().addAllRecords(records).addAllUnchangedStops(committed.values());
+    cargo.setSampled(sampled);
+    List<Trail> hashed =
+        sampled
+            ? taken.list().stream().map(each -> Probes.sampled(each, stops.getFirst())).toList()
+            : taken.list();
+    gateway
+        .lane()
+        .offload(() -> Trail.hashSteps(hashed, stops))
+        .await()
+        .forEach(step -> cargo.addHashSteps(step.amount().toBytes()));
+    return new Cut(Spans.between(span.getFrom(), taken.end()), cargo.build());
+  }
+
+  /** Merges on the copy need markers, but no receipts. */
+  private static List<Trail> withoutLocal(List<Trail> trails) {
+    return trails.stream()
+        .filter(trail -> Keys.part(trail.key()) != Part.MERGED || Markers.isMarker(trail.key()))
+        .toList();
+  }
+
+  private Version withGlobalName(Version record) {
+    if (Keys.part(record.getKey()) != Part.MERGED || !record.hasValue()) {
+      return record;
+    }
+    Descents descents = new Descents(gateway.catalog().view());
+    return record.toBuilder().setValue(Markers.read(record, descents).toByteString()).build();
+  }
+
+  /** As many of the versions in the span as a chunk may hold. */
+  private static Trails fill(List<Trail> trails, Span span, int recordsMax, boolean piece) {
+    List<Trail> taken = new ArrayList<>(trails.size());
+    int records = 0;
+    long bytes = 0;
+    for (Trail trail : trails) {
+      if (records > 0 && (bytes >= CHUNK_BYTES || records + trail.versions().size() > recordsMax)) {
+        return new Trails(taken, trail.key());
+      }
+      boolean content = Keys.part(trail.key()) == Part.CONTENT;
+      boolean divisible = content || piece;
+      List<Version> versions = new ArrayList<>(trail.versions().size());
+      taken.add(new Trail(trail.key(), trail.before(), versions));
+      for (Version version : trail.versions()) {
+        if (!divisible || Spans.contains(span, Bounds.of(version))) {
+          if (divisible && bytes >= CHUNK_BYTES) {
+            return new Trails(taken, Bounds.of(version));
+          }
+          versions.add(version);
+          records++;
+          bytes += cargoBytes(version);
+        }
+      }
+    }
+    return new Trails(taken, span.getTo());
+  }
+
+  /**
+   * Up to the first stop, the two views' difference; from there on, the layer's own history.
+   *
+   * @param committed is given, by stop, the last commit since the one before, changing or not
+   */
+  private Trails trails(Span span, int limit, SortedMap<Long, Long> committed, Deadline deadline) {
+    Trails started = upToFirstStop(span, limit, committed, deadline);
+    return stops.size() == 1
+        ? started
+        : extend(
+            started.list(),
+            Spans.between(span.getFrom(), started.end()),
+            limit,
+            committed,
+            deadline);
+  }
+
+  /** The record's versions from a stamp on, at least as many as a chunk holds. */
+  private Trails piece(
+      ByteString key, long from, SortedMap<Long, Long> committed, Deadline deadline) {
+    int passed = Math.max(1, (int) stops.stream().filter(stop -> stop < from).count());
+    long reached = stops.get(passed - 1);
+    Version was = lookups.newest(viewAt.apply(reached), List.of(key), deadline).next();
+    Trail trail = new Trail(key, lookups.values(base, List.of(key), deadline).next(), List.of());
+    if (from <= stops.getFirst()) {
+      for (Span span = Spans.of(key); !Spans.of(key).getTo().equals(span.getFrom()); ) {
+        Trails started = upToFirstStop(span, 1, committed, deadline);
+        trail = started.list().isEmpty() ? trail : started.list().getFirst();
+        span = Spans.between(started.end(), span.getTo());
+      }
+    }
+    LongTrail later = longTrail(key, reached, stops.subList(passed, stops.size()), deadline);
+    while (later.hasNext()) {
+      Trail more = new Trail(key, null, later.next());
+      noteCommits(more, committed);
+      trail = atStops(trail, was, more);
+      if (LongTrail.isCutShort(trail.versions())) {
+        return new Trails(List.of(trail), Bounds.of(trail.versions().getLast()));
+      }
+    }
+    return new Trails(List.of(trail), Bounds.past(key));
+  }
+
+  private LongTrail longTrail(ByteString key, long after, List<Long> later, Deadline deadline) {
+    return new LongTrail(
+        after,
+        later,
+        (from, until) ->
+            Lookups.toEnds(
+                    List.of(Spans.of(key)),
+                    rest -> List.of(history(from, until, rest.getFirst(), deadline)))
+                .getFirst());
+  }
+
+  private Trails upToFirstStop(
+      Span span, int limit, SortedMap<Long, Long> committed, Deadline deadline) {
+    long firstStop = stops.getFirst();
+    ChangePage changes =
+        new Delta(gateway, lookups, base, viewAt.apply(firstStop), Part::isMerged)
+            .withRemains()
+            .lookingUpOnly(record -> !sampled || Probes.includes(record, firstStop))
+            .page(span, limit, deadline);
+    if (changes.lastCommit() > since) {
+      committed.put(firstStop, changes.lastCommit());
+    }
+    ByteString end = changes.resume().isEmpty() ? span.getTo() : changes.resume();
+    List<Trail> trails = new ArrayList<>(changes.list().size());
+    for (Change change : changes.list()) {
+      if (!isPruning(change)) {
+        trails.add(new Trail(change.key(), change.before(), List.of(version(change))));
+      }
+    }
+    return new Trails(trails, end);
+  }
+
+  /** Another copy of the branch may lack old remains. A tombstone would say that a user did it. */
+  private boolean isPruning(Change change) {
+    return since != 0 && change.before() == null && change.stamp() == 0;
+  }
+
+  private Trails extend(
+      List<Trail> started,
+      Span span,
+      int limit,
+      SortedMap<Long, Long> committed,
+      Deadline deadline) {
+    Page history = history(span, limit, deadline);
+    ByteString end = Spans.covered(span, history).getTo();
+    NavigableMap<ByteString, Trail> trails = new TreeMap<>(Spans.ORDER);
+    started.forEach(trail -> trails.put(trail.key(), trail));
+    List<Trail> later = Trail.of(Pages.versions(history));
+    List<ByteString> fresh =
+        later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
+    Iterator<Version> before = lookups.newest(base, fresh, deadline);
+    long bytes = 0;
+    for (Trail read : later) {
+      boolean isLong = LongTrail.isCutShort(read.versions());
+      if (bytes >= CHUNK_BYTES || (isLong && Bounds.mayGoInPieces(read.key()))) {
+        return new Trails(
+            List.copyOf(trails.headMap(read.key()).values()), read.key(), bytes < CHUNK_BYTES);
+      }
+      Trail more = isLong ? inFull(read.key(), deadline) : read;
+      noteCommits(more, committed);
+      Trail start = trails.get(more.key());
+      Version was = start == null ? before.next() : start.versions().getLast();
+      Trail whole =
+          atStops(
+              start == null ? new Trail(more.key(), Change.valueOf(was), List.of()) : start,
+              was,
+              more);
+      bytes += start == null ? was.getValue().size() : 0;
+      if (!whole.versions().isEmpty()) {
+        trails.put(more.key(), whole);
+      }
+    }
+    return new Trails(List.copyOf(trails.headMap(end).values()), end);
+  }
+
+  /** For a record with small versions, but very many. */
+  private Trail inFull(ByteString key, Deadline deadline) {
+    List<Version> versions = new ArrayList<>();
+    longTrail(key, stops.getFirst(), stops.subList(1, stops.size()), deadline)
+        .forEachRemaining(versions::addAll);
+    return new Trail(key, null, versions);
+  }
+
+  private void noteCommits(Trail trail, SortedMap<Long, Long> committed) {
+    trail.versions().stream()
+        .mapToLong(Remains::writtenAt)
+        .filter(stamp -> stamp > since)
+        .forEach(stamp -> committed.merge(Runs.stopOf(stops, stamp), stamp, Math::max));
+  }
+
+  private Page history(long from, long until, Span span, Deadline deadline) {
+    if (deadline.passed()) {
+      throw UNAVAILABLE.because("timed out while a shard was looking for changes; try again");
+    }
+    ScanSpec.Builder spec = viewAt.apply(until).top().spec(0, false);
+    spec.setSince(from).addAllStops(stops).setHistoryBytes(LongTrail.BYTES_MAX);
+    return Delta.history(gateway, spec, span, deadline);
+  }
+
+  private Page history(Span whole, int limit, Deadline deadline) {
+    PageWriter history = new PageWriter();
+    ByteString resume = ByteString.EMPTY;
+    for (Span span = whole;
+        span != null && history.count() < limit && history.bytes() < CHUNK_BYTES; ) {
+      Page page = history(stops.getFirst(), stops.getLast(), span, deadline);
+      history.addAll(Pages.retain(page, record -> record.part().isMerged()));
+      resume = page.getResume();
+      span = Spans.after(span, page);
+    }
+    return history.build(resume);
+  }
+
+  /** Goes on with the value that the record has at each later stop, where that is a change. */
+  private Trail atStops(Trail start, Version atStart, Trail later) {
+    SortedMap<Long, Version> newest = new TreeMap<>();
+    for (Version version : later.versions()) {
+      newest.put(Runs.stopOf(stops, version.getStamp()), version);
+    }
+    List<Version> versions = new ArrayList<>(start.versions());
+    newest.forEach(
+        (stop, version) -> {
+          Change change =
+              Change.between(
+                  start.key(), versions.isEmpty() ? atStart : versions.getLast(), version);
+          if (change.differs()) {
+            versions.add(version(change));
+          }
+        });
+    return new Trail(start.key(), start.before(), versions);
+  }
+
+  /** Remains need not bring the content that the copy has at the base. */
+  private Version withContent(Version remains, Map<ByteString, Trail> trails, Deadline deadline) {
+    Trail trail = Objects.requireNonNull(trails.get(remains.getKey()));
+    if (remains.equals(trail.versions().getFirst())
+        && Remains.value(remains.getRemains()).equals(trail.before())) {
+      return remains;
+    }
+    ByteString content =
+        new Uncollected(gateway)
+            .content(viewAt.apply(Runs.stopOf(stops, remains.getStamp())), remains, deadline);
+    // Without it they are being pruned, since no merge can need them.
+    return (content.isEmpty()
+            ? remains.toBuilder().clearRemains()
+            : remains.toBuilder().setContent(content))
+        .build();
+  }
+
+  private void addContent(List<Version> records, List<Trail> trails, Deadline deadline) {
+    Map<ByteString, Trail> ofContent =
+        trails.stream()
+            .filter(trail -> Keys.part(trail.key()) == Part.CONTENT)
+            .collect(Collectors.toMap(Trail::key, trail -> trail));
+    records.replaceAll(
+        each ->
+            Remains.areIn(each) && ofContent.containsKey(each.getKey())
+                ? withContent(each, ofContent, deadline)
+                : each);
+    Map<Long, List<Integer>> byStop = new TreeMap<>();
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).hasValue() && Keys.part(records.get(i).getKey()) == Part.CONTENT) {
+        byStop
+            .computeIfAbsent(
+                Runs.stopOf(stops, records.get(i).getStamp()), stop -> new ArrayList<>())
+            .add(i);
+      }
+    }
+    byStop.forEach(
+        (stop, indexes) -> {
+          List<Span> spans = indexes.stream().map(i -> Spans.of(records.get(i).getKey())).toList();
+          Iterator<List<Version>> found =
+              lookups.records(viewAt.apply(stop), spans, true, deadline).iterator();
+          for (int i : indexes) {
+            List<Version> stored = found.next();
+            if (stored.isEmpty()) {
+              throw EXPIRED.because("stamp " + stop + " was pruned while it was read; sync again");
+            }
+            records.set(
+                i, stored.getFirst().toBuilder().setStamp(records.get(i).getStamp()).build());
+          }
+        });
+  }
+
+  private static int cargoBytes(Version version) {
+    boolean content = Keys.part(version.getKey()) == Part.CONTENT;
+    return version.getSerializedSize() + (content ? contentBytes(version) : 0);
+  }
+
+  private static int contentBytes(Version version) {
+    return Protos.parse(ContentRef.parser(), Remains.uncollected(version).getValue()).getSize();
+  }
+
+  /** What the change leaves. */
+  private Version version(Change change) {
+    long stamp = Math.max(since + 1, change.stamp());
+    Version.Builder version = Version.newBuilder().setKey(change.key()).setStamp(stamp);
+    return (change.after() == null
+            ? version.setRemains(change.remainsAfter())
+            : version.setValue(change.after()))
+        .build();
+  }
+}

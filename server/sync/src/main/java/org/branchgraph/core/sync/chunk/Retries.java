@@ -1,0 +1,28 @@
+package org.branchgraph.core.sync.chunk;
+
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Every step of sync may be repeated, so an unknown outcome is only a reason to call again. */
+public final class Retries {
+  private Retries() {}
+
+  public static <T> T update(Gateway gateway, Deadline deadline, Function<Catalog.Update, T> body) {
+    return repeatable(() -> gateway.catalog().update(deadline, body));
+  }
+
+  public static <T> T repeatable(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (Failure failure) {
+      throw failure.kind() == OUTCOME_UNKNOWN ? UNAVAILABLE.because(failure.getMessage()) : failure;
+    }
+  }
+}

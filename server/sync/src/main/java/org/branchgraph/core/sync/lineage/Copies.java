@@ -1,0 +1,195 @@
+package org.branchgraph.core.sync.lineage;
+
+import com.google.protobuf.UInt32Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Descent;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.PublishedStamps;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.log.Epochs;
+import org.branchgraph.core.sync.Copy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layers that hold copies of sources' branches. A source branch has at most one copy with a
+ * name, its mirror, and may have hidden ones: under construction, or kept for forks to stand on.
+ */
+public final class Copies {
+  /** Keyed by decimal layer. */
+  public static final Table<Copy> TABLE = new Table<>("copy", Copy.parser());
+
+  /** Keyed by {@code origin/source/layer}. */
+  private static final Table<UInt32Value> BY_SOURCE = new Table<>("copyof", UInt32Value.parser());
+
+  /** A copy's two rows. */
+  public record Held(Branch branch, Copy copy) {
+    public int layer() {
+      return branch.getId();
+    }
+
+    public boolean isHidden() {
+      return branch.getName().isEmpty();
+    }
+
+    public long last() {
+      return Snapshots.lastPublished(branch);
+    }
+
+    /** Whether that branch's runs may go on in it. */
+    public boolean follows(SourceBranch source) {
+      return copy.getSource().equals(source) && !branch.getIncomplete();
+    }
+
+    /** A catalog that has been revived may have forgotten runs whose records the layer has. */
+    public boolean mayHaveUnknownRuns(CatalogView catalog) {
+      return Epochs.isOfLater(catalog.version(), copy.getPlacedIn());
+    }
+
+    boolean isFrom(long cluster) {
+      return copy.getSource().getCluster() == cluster;
+    }
+
+    /** Whether it is a copy from that source's cluster, or from one that the source replaces. */
+    public boolean yieldsTo(SourceBranch source, List<Long> predecessors) {
+      return isFrom(source.getCluster()) || predecessors.contains(copy.getSource().getCluster());
+    }
+
+    /** Whether it has commits that a cluster which was restored from its source lacks. */
+    public boolean isPast(SourceBranch source, Map<Long, Long> inheritedUntil) {
+      // A cluster may have restored the branch from its own backup.
+      return !copy.getSource().equals(source)
+          && last() > inheritedUntil.getOrDefault(copy.getSource().getCluster(), Long.MAX_VALUE);
+    }
+
+    /** Whether it may have commits that the run's source has lost. */
+    boolean isAheadOf(Run run) {
+      return isPast(run.getBranch(), run.getInheritedUntilMap())
+          || (isFrom(run.getBranch().getCluster())
+              && LostCommits.isIn(run.getLostStampsMap(), last()))
+          || run.getLossesList().stream()
+              .filter(losses -> run.containsInheritedUntil(losses.getCluster()))
+              .filter(losses -> isFrom(losses.getCluster()) && copy.getMirroredAt() == 0)
+              .anyMatch(losses -> LostCommits.isIn(losses.getPlansMap(), last()));
+    }
+
+    /**
+     * The stamps of two clusters say nothing about each other, and a successor's come later. Two
+     * mirrors that one cluster passes on may have such stamps, so its own time orders them.
+     */
+    public boolean isBefore(SourceBranch source, long stamp, long mirroredAt) {
+      boolean twoMirrors =
+          !copy.getSource().equals(source) && copy.getMirroredAt() != 0 && mirroredAt != 0;
+      return branch.getIncomplete()
+          || !isFrom(source.getCluster())
+          || (twoMirrors ? copy.getMirroredAt() < mirroredAt : last() < stamp);
+    }
+
+    public boolean has(long stamp) {
+      return published(stamp) != null;
+    }
+
+    /** As {@link #has}, but not from a history that the run's source has given up. */
+    boolean hasFor(Run run, long stamp) {
+      List<Descent.Segment> made = branch.getDescent().getOwnList();
+      boolean madeThere =
+          !made.isEmpty() && made.getLast().getCluster() == run.getBranch().getCluster();
+      return has(stamp)
+          && !(madeThere && SentStamp.in(branch, stamp).wasPlannedIn(run.getGivenUpMap()));
+    }
+
+    public @Nullable Published published(long stamp) {
+      return PublishedStamps.find(branch, stamp);
+    }
+  }
+
+  private Copies() {}
+
+  /**
+   * That of a copy, deleted or not, or of the one that a restore made the branch of; else empty.
+   */
+  public static String originOf(CatalogView catalog, Branch branch) {
+    Copy copy = catalog.get(TABLE, Integer.toString(branch.getId()));
+    return copy == null ? branch.getCopiedFrom() : copy.getOrigin();
+  }
+
+  /** Null unless the layer is a copy, and not deleted. */
+  public static @Nullable Held at(CatalogView catalog, int layer) {
+    Branch branch = catalog.branch(layer);
+    Copy copy = catalog.get(TABLE, Integer.toString(layer));
+    return branch == null || branch.getDeletedAt() != 0 || copy == null
+        ? null
+        : new Held(branch, copy);
+  }
+
+  /** Those that a run may build on: also mirrors that lost their name, while they are stored. */
+  public static List<Held> bases(CatalogView catalog, String origin, SourceBranch source) {
+    return published(catalog, prefix(origin, source)).stream()
+        .filter(held -> held.follows(source))
+        .filter(
+            held ->
+                held.branch().getDeletedAt() == 0
+                    || (held.copy().getReplaced()
+                        && held.branch().getDeletedAt() >= catalog.horizon()))
+        .toList();
+  }
+
+  public static List<Held> under(CatalogView catalog, String origin) {
+    return withDeleted(catalog, origin).stream()
+        .filter(held -> held.branch().getDeletedAt() == 0)
+        .toList();
+  }
+
+  /** Deleted ones too, for as long as forks or merges keep them. */
+  public static List<Held> withDeleted(CatalogView catalog, String origin) {
+    return published(catalog, origin + "/");
+  }
+
+  private static List<Held> published(CatalogView catalog, String prefix) {
+    List<Held> found = new ArrayList<>();
+    for (UInt32Value layer : catalog.rows(BY_SOURCE, prefix).values()) {
+      Branch branch = catalog.branch(layer.getValue());
+      Copy copy = catalog.get(TABLE, Integer.toString(layer.getValue()));
+      if (branch != null && copy != null && branch.getPublishedCount() > 0) {
+        found.add(new Held(branch, copy));
+      }
+    }
+    return found;
+  }
+
+  public static void put(Catalog.Update update, int layer, Copy.Builder copy) {
+    update.put(TABLE, Integer.toString(layer), copy.build());
+  }
+
+  public static void add(Catalog.Update update, int layer, Copy.Builder copy) {
+    put(update, layer, copy);
+    update.put(
+        BY_SOURCE, prefix(copy.getOrigin(), copy.getSource()) + layer, UInt32Value.of(layer));
+  }
+
+  /** Makes the layer an ordinary one. */
+  public static void forget(Catalog.Update update, int layer, Copy copy) {
+    update.remove(TABLE, Integer.toString(layer));
+    update.remove(BY_SOURCE, prefix(copy.getOrigin(), copy.getSource()) + layer);
+  }
+
+  /** The collector drops the layer once retention has passed and it has no forks. */
+  public static void delete(Catalog.Update update, int layer, long now) {
+    Branch branch = update.branch(layer);
+    if (branch != null && branch.getDeletedAt() == 0) {
+      update.put(branch.toBuilder().setDeletedAt(now));
+    }
+  }
+
+  private static String prefix(String origin, SourceBranch source) {
+    return origin + "/" + Runs.fingerprint(source) + "/";
+  }
+}

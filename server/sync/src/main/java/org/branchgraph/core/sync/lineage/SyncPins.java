@@ -1,0 +1,327 @@
+package org.branchgraph.core.sync.lineage;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Stamps;
+
+/**
+ * The stamps that a source keeps readable for one partner, or for files: each run's last stamp,
+ * which is the next run's base, its other stamps while it is under way, and those that the partner
+ * has forked or merged, which are bases when its work comes back.
+ */
+public final class SyncPins {
+  private static final String OWNER = Pins.SYNC;
+  private static final String FILES = "files/";
+  private static final String RESTORED = "restored/";
+  private static final String BASE = "base/";
+  private static final String STOP = "stop/";
+
+  /** For files, in place of {@link #BASE}, under which release 0.2.0 mixed the two. */
+  private static final String EXPORT = "export/";
+
+  private static final String BACKUP = "backup/";
+
+  /** Nothing says which exports were applied, or by how many partners. */
+  private static final int EXPORTS_KEPT = 4;
+
+  /** A younger pin may belong to a run that the partner has not heard of yet. */
+  private static final long GRACE = 3600 * Stamps.SECOND;
+
+  /**
+   * Until a plan for files has finished, its pins are its own: their keys end in this and its time.
+   */
+  private static final char OF_PLAN = '_';
+
+  /** Nothing says that an export or a backup has failed, so it counts as running for this long. */
+  private static final long PLAN_LIFETIME = 24 * 3600 * Stamps.SECOND;
+
+  /** So that a command that fails again and again cannot fill the catalog. */
+  private static final int PLANS_RUNNING_MAX = 32;
+
+  private final Catalog.Update update;
+  private final Caller caller;
+  private final Holdings holdings;
+  private final String infix;
+
+  /** Holdings of no cluster stand for files. */
+  public SyncPins(Catalog.Update update, Caller caller, Holdings holdings) {
+    Revoked.guardAgainst(update, caller.token());
+    this.caller = caller;
+    this.update = update;
+    this.holdings = holdings;
+    Limits.checkName("origin", holdings.getOrigin());
+    infix =
+        OWNER
+            + (isForFiles()
+                ? FILES
+                : Long.toHexString(holdings.getCluster()) + "." + holdings.getOrigin() + "/");
+  }
+
+  public static boolean everSent(CatalogView catalog, Branch branch) {
+    return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+  }
+
+  /** Where the last exports of all branches ended. */
+  public static List<Snapshot> exported(CatalogView catalog) {
+    return catalog.rows(Table.PINS, "").entrySet().stream()
+        .filter(row -> Pins.isOwnedBy(row.getKey(), OWNER + FILES + EXPORT))
+        .map(row -> Snapshots.of(row.getValue().getBranch(), row.getValue().getStamp()))
+        .filter(end -> catalog.branch(end.getBranch()) != null)
+        .toList();
+  }
+
+  /** The last stamp of this cluster's clock that is kept for a partner or for files; else 0. */
+  static long newestOwnStamp(CatalogView catalog) {
+    return byPartner(catalog, Table.PINS).values().stream()
+        .flatMap(pins -> pins.values().stream())
+        .filter(pin -> catalog.branch(pin.getBranch()) instanceof Branch own && !own.getMirror())
+        .mapToLong(Pin::getStamp)
+        .reduce(0, Math::max);
+  }
+
+  /** Whether a run of the branch has ended at the stamp. A mirror's backups have its stamps too. */
+  static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
+    return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
+        .filter(row -> !branch.getMirror() || Pins.isForPartner(row.getKey()))
+        .anyMatch(row -> row.getValue().getStamp() == stamp && !kind(row.getKey()).equals(STOP));
+  }
+
+  private static String kind(String key) {
+    int end = key.lastIndexOf('/');
+    return key.substring(key.lastIndexOf('/', end - 1) + 1, end + 1);
+  }
+
+  /** The original may have gone on, and then its partners' forks last agree with it here. */
+  public static void pinRestored(Catalog.Update update, int branch, long stamp) {
+    update.put(Table.PINS, restoredKey(branch, stamp), Pins.of(branch, stamp));
+  }
+
+  public static String restoredKey(int branch, long stamp) {
+    return branch + OWNER + RESTORED + BASE + HexFormat.of().toHexDigits(stamp);
+  }
+
+  /** The pins of each partner, by its id and then by their keys; if it has none, those abroad. */
+  public static SortedMap<String, Map<String, Pin>> byPartner(CatalogView catalog) {
+    SortedMap<String, Map<String, Pin>> partners = byPartner(catalog, Pins.ABROAD);
+    partners.putAll(byPartner(catalog, Table.PINS));
+    return partners;
+  }
+
+  private static SortedMap<String, Map<String, Pin>> byPartner(
+      CatalogView catalog, Table<Pin> table) {
+    SortedMap<String, Map<String, Pin>> partners = new TreeMap<>();
+    for (Map.Entry<String, Pin> pin : catalog.rows(table, "").entrySet()) {
+      String partner = Pins.partnerOf(pin.getKey());
+      if (partner != null) {
+        partners.computeIfAbsent(partner, id -> new TreeMap<>()).put(pin.getKey(), pin.getValue());
+      }
+    }
+    return partners;
+  }
+
+  /** Returns how many pins went. */
+  public static int releaseAll(ClientChange change, Catalog.Update update, String partner) {
+    int count = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).size();
+    for (Table<Pin> table : List.of(Table.PINS, Pins.ABROAD)) {
+      Set<String> keys =
+          byPartner(update.unguarded(), table).getOrDefault(partner, Map.of()).keySet();
+      keys.forEach(key -> change.requireUnchanged(update, table, key));
+      keys.forEach(key -> update.remove(table, key));
+    }
+    return count;
+  }
+
+  public void pin(Run run, long begunAt) {
+    int branch = run.getBranch().getId();
+    if (!isForFiles()) {
+      claimOwnerless(branch);
+    }
+    String end = !isForFiles() ? BASE : run.getOfBackup() ? BACKUP : EXPORT;
+    String plan = isForFiles() ? OF_PLAN + HexFormat.of().toHexDigits(begunAt) : "";
+    for (long stop : run.getStopsList()) {
+      put(branch, stop == Runs.stamp(run) ? end : STOP, stop, plan);
+    }
+    if (run.hasBase() && !Runs.continues(run)) {
+      put(run.getBase().getId(), STOP, run.getBaseStamp(), plan);
+    } else if (run.hasBase()) {
+      put(branch, end, run.getBaseStamp(), plan);
+    }
+  }
+
+  /** It stays for as long as the partner names it as a base. */
+  public void pinBase(Snapshot base) {
+    put(base.getBranch(), BASE, base.getStamp(), "");
+  }
+
+  /** Release 0.2.0 did not record who synced, so that is taken to be whoever does it next. */
+  private void claimOwnerless(int branch) {
+    for (String key : update.unguarded().rows(Table.PINS, branch + infix).keySet()) {
+      Pin pin = update.get(Table.PINS, key);
+      if (pin != null && pin.getTagger().isEmpty()) {
+        update.put(Table.PINS, key, pin.toBuilder().setTagger(caller.user()).build());
+      }
+    }
+  }
+
+  /** Returns how many pins went. */
+  public int releaseSuperseded(long cluster, long now) {
+    Set<Pin> needed = new HashSet<>();
+    Set<Pin> abroad = new HashSet<>();
+    Map<Integer, Long> furthest = new HashMap<>();
+    for (HeldBranch held : holdings.getBranchesList()) {
+      if (held.getBranch().getCluster() == cluster && held.getPublishedCount() > 0) {
+        long last = held.getPublishedList().getLast();
+        held.getPublishedList()
+            .forEach(each -> abroad.add(Pins.of(held.getBranch().getId(), each)));
+        furthest.merge(held.getBranch().getId(), last, Math::max);
+        if (!held.getName().isEmpty()) {
+          needed.add(Pins.of(held.getBranch().getId(), last));
+        }
+      }
+    }
+    for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
+      Run run = unfinished.getRun();
+      needed.add(Pins.of(run.getBase().getId(), run.getBaseStamp()));
+      run.getStopsList().forEach(stop -> needed.add(Pins.of(run.getBranch().getId(), stop)));
+    }
+    for (Map.Entry<String, Pin> entry : newestFirst(mine(Pins.ABROAD))) {
+      Pin pin = entry.getValue();
+      if (mayRelease(pin) && !abroad.contains(Pins.of(pin.getBranch(), pin.getStamp()))) {
+        update.remove(Pins.ABROAD, entry.getKey());
+      }
+    }
+    Set<GlobalSnapshot> bases = Set.copyOf(holdings.getBasesList());
+    Descents descents = new Descents(update.unguarded());
+    SetMultimap<List<Object>, Long> newer = HashMultimap.create();
+    Ages ages = Ages.at(update.unguarded(), now);
+    long recent = ages.ago(GRACE);
+    Map<String, Pin> pins = afterFinishing(holdings.getFinishedPlan());
+    Set<Long> running = plansBegunAfter(ages.ago(PLAN_LIFETIME), pins.keySet());
+    int released = 0;
+    for (Map.Entry<String, Pin> entry : newestFirst(pins)) {
+      Pin pin = entry.getValue();
+      boolean kept =
+          !kind(entry.getKey()).equals(STOP)
+              && (isForFiles()
+                  ? isAmongLast(entry.getKey(), pin, newer)
+                  : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
+      if (!kept
+          && !running.contains(unfinishedPlan(entry.getKey()))
+          && mayRelease(pin)
+          && !needed.contains(Pins.of(pin.getBranch(), pin.getStamp()))
+          && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
+        update.remove(Table.PINS, entry.getKey());
+        released++;
+        if (abroad.contains(Pins.of(pin.getBranch(), pin.getStamp()))) {
+          update.put(Pins.ABROAD, entry.getKey(), pin);
+        }
+      }
+    }
+    return released;
+  }
+
+  /** Makes the plan's pins those of all files. Returns all of this partner's. */
+  private Map<String, Pin> afterFinishing(long plan) {
+    Map<String, Pin> pins = new TreeMap<>();
+    for (Map.Entry<String, Pin> entry : mine(Table.PINS).entrySet()) {
+      String key = entry.getKey();
+      if (plan != 0 && unfinishedPlan(key) == plan) {
+        key = key.substring(0, key.lastIndexOf(OF_PLAN));
+        update.movePin(entry.getKey(), key);
+      }
+      pins.put(key, entry.getValue());
+    }
+    return pins;
+  }
+
+  private static Set<Long> plansBegunAfter(long stamp, Set<String> keys) {
+    return keys.stream()
+        .map(SyncPins::unfinishedPlan)
+        .filter(plan -> plan > Math.max(0, stamp))
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .limit(PLANS_RUNNING_MAX)
+        .collect(Collectors.toSet());
+  }
+
+  /** The time of the plan for files whose own pin this is; else 0. */
+  private static long unfinishedPlan(String key) {
+    int mark = key.lastIndexOf(OF_PLAN);
+    return mark > key.lastIndexOf('/') ? HexFormat.fromHexDigitsToLong(key.substring(mark + 1)) : 0;
+  }
+
+  private Map<String, Pin> mine(Table<Pin> table) {
+    return Maps.filterKeys(update.unguarded().rows(table, ""), key -> Pins.isOwnedBy(key, infix));
+  }
+
+  /**
+   * Nothing proves that the holdings are the partner's, so a writer answers only for its own syncs.
+   */
+  private boolean mayRelease(Pin pin) {
+    return isForFiles()
+        || caller.role() == Caller.Role.ADMIN
+        || pin.getTagger().equals(caller.user());
+  }
+
+  private static List<Map.Entry<String, Pin>> newestFirst(Map<String, Pin> pins) {
+    return pins.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().getStamp()))
+        .toList();
+  }
+
+  /**
+   * Counts the pin. One that does not say what it is for gives way to both kinds. That of an
+   * unfinished plan, whose files may be of use, gives way to all of its kind, and displaces no
+   * finished one.
+   */
+  private static boolean isAmongLast(String key, Pin pin, SetMultimap<List<Object>, Long> newer) {
+    String unfinished = kind(key) + OF_PLAN;
+    List<String> ranks =
+        unfinishedPlan(key) == 0 ? List.of(kind(key), BASE, unfinished) : List.of(unfinished);
+    ranks.forEach(rank -> newer.put(List.of(pin.getBranch(), rank), pin.getStamp()));
+    return newer.get(List.of(pin.getBranch(), ranks.getFirst())).size() <= EXPORTS_KEPT;
+  }
+
+  private boolean isForFiles() {
+    return holdings.getCluster() == 0;
+  }
+
+  private void put(int branch, String kind, long stamp, String plan) {
+    String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp) + plan;
+    if (update.get(Table.PINS, key) == null) {
+      update.put(
+          Table.PINS,
+          key,
+          isForFiles() ? Pins.of(branch, stamp) : Pins.tag(branch, stamp, caller.user()));
+    }
+  }
+}

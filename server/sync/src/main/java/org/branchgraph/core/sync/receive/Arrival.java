@@ -1,0 +1,151 @@
+package org.branchgraph.core.sync.receive;
+
+import com.google.common.collect.Iterables;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.RunStatus;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.sync.ChunkReceipt;
+import org.branchgraph.core.sync.Delivery;
+import org.branchgraph.core.sync.chunk.Bounds;
+import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.sync.lineage.Verdict;
+
+/** A run on its way in, as one version of the catalog has it. */
+public record Arrival(CatalogView catalog, Delivery delivery, String key) {
+  /** Keyed by {@code origin/run}. */
+  static final Table<Delivery> DELIVERIES = new Table<>("delivery", Delivery.parser());
+
+  /** Keyed by {@code origin/run/epoch/span}. */
+  static final Table<ChunkReceipt> RECEIPTS = new Table<>("chunk", ChunkReceipt.parser());
+
+  /** The epoch of chunks in the spool. */
+  static final long SPOOLED = 0;
+
+  /** Its delivery has no layer and no spool if the run is new here. */
+  static Arrival of(CatalogView catalog, String origin, Run run) {
+    String key = origin + "/" + Runs.fingerprint(run);
+    Delivery known = catalog.get(DELIVERIES, key);
+    return new Arrival(
+        catalog,
+        known != null ? known : Delivery.newBuilder().setOrigin(origin).setRun(run).build(),
+        key);
+  }
+
+  public static List<Arrival> under(CatalogView catalog, String prefix) {
+    return catalog.rows(DELIVERIES, prefix).entrySet().stream()
+        .map(row -> new Arrival(catalog, row.getValue(), row.getKey()))
+        .toList();
+  }
+
+  /** The same run in another version. */
+  Arrival in(CatalogView other) {
+    return of(other, delivery.getOrigin(), run());
+  }
+
+  Run run() {
+    return delivery.getRun();
+  }
+
+  /** What has the name that the run is for. */
+  Optional<Branch> mirror() {
+    return Optional.of(run())
+        .filter(Runs::isNamed)
+        .map(run -> catalog.branchNamed(Runs.mirrorName(delivery.getOrigin(), run)));
+  }
+
+  Verdict verdict() {
+    return Verdict.on(catalog, delivery.getOrigin(), run());
+  }
+
+  /** Whether it has a layer that no other run, deletion or revival has taken from it. */
+  boolean isPlaced() {
+    Copies.Held held = delivery.getLayer() == 0 ? null : Copies.at(catalog, delivery.getLayer());
+    return held != null
+        && held.copy().getWriter().equals(key)
+        && held.branch().getEpoch() == delivery.getEpoch()
+        && !held.mayHaveUnknownRuns(catalog);
+  }
+
+  boolean isWritable() {
+    return isPlaced() && !delivery.getErasing();
+  }
+
+  Collection<ChunkReceipt> written() {
+    return isWritable() ? receipts(delivery.getEpoch()) : List.of();
+  }
+
+  Collection<ChunkReceipt> spooled() {
+    return delivery.getSpool() == 0 ? List.of() : receipts(SPOOLED);
+  }
+
+  /** The chunks that are in, written or not. */
+  List<ChunkReceipt> received() {
+    Map<Span, ChunkReceipt> bySpan = new LinkedHashMap<>();
+    Iterables.concat(spooled(), written())
+        .forEach(each -> bySpan.put(Span.of(each.getSpan()), each));
+    return List.copyOf(bySpan.values());
+  }
+
+  List<Span> missing() {
+    return gaps(received());
+  }
+
+  static List<Span> gaps(Collection<ChunkReceipt> receipts) {
+    return Bounds.gaps(receipts.stream().map(each -> Span.of(each.getSpan())).toList());
+  }
+
+  boolean has(long epoch, Span span) {
+    return catalog.get(RECEIPTS, receiptKey(epoch, span)) != null
+        || (delivery.getSpool() == 0
+            && receipts(epoch).stream().anyMatch(each -> Stretches.includes(each, span)));
+  }
+
+  String receiptKey(long epoch, Span span) {
+    return key + "/" + epoch + "/" + Runs.fingerprint(span.toMessage());
+  }
+
+  boolean isOutdated() {
+    return mirror()
+        .filter(holder -> Verdict.isOutdated(catalog, delivery.getOrigin(), run(), holder))
+        .isPresent();
+  }
+
+  RunStatus status() {
+    String what =
+        Runs.isNamed(run())
+            ? "'" + Runs.mirrorName(delivery.getOrigin(), run()) + "'"
+            : "a parent of the branches sent";
+    return switch (isOutdated() ? new Verdict.Published() : verdict()) {
+      case Verdict.Published() -> RunStatus.getDefaultInstance();
+      case Verdict.Clash(String reason) -> status(RunStatus.State.REFUSED, reason);
+      case Verdict.Overtaken(String reason) -> status(RunStatus.State.REFUSED, reason);
+      case Verdict.Early() ->
+          status(
+              RunStatus.State.EARLY,
+              "%s is waiting for the set that brings stamp %s"
+                  .formatted(what, run().getBaseStamp()));
+      case Verdict.Owed _, Verdict.Extend _, Verdict.Found _ ->
+          status(
+              RunStatus.State.INCOMPLETE,
+              "%s is waiting for more chunks of stamp %s; %s are in"
+                  .formatted(what, Runs.stamp(run()), Stretches.chunks(received())));
+    };
+  }
+
+  private static RunStatus status(RunStatus.State state, String reason) {
+    return RunStatus.newBuilder().setState(state).setReason(reason).build();
+  }
+
+  private Collection<ChunkReceipt> receipts(long epoch) {
+    return catalog.rows(RECEIPTS, key + "/" + epoch + "/").values();
+  }
+}

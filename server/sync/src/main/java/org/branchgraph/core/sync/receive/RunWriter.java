@@ -1,0 +1,422 @@
+package org.branchgraph.core.sync.receive;
+
+import static java.util.function.Predicate.not;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.api.Run;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.OwnHashes;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.Sum;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.sync.Cargo;
+import org.branchgraph.core.sync.ChunkReceipt;
+import org.branchgraph.core.sync.Delivery;
+import org.branchgraph.core.sync.chunk.Bounds;
+import org.branchgraph.core.sync.chunk.LongTrail;
+import org.branchgraph.core.sync.chunk.Probes;
+import org.branchgraph.core.sync.chunk.Trail;
+import org.branchgraph.core.sync.lineage.Markers;
+import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one run into its layer. An owner's records, its links among them, go first; then they are
+ * read back and checked against the source's hash; only then is the owner's hash stored.
+ */
+final class RunWriter {
+  private final Gateway gateway;
+  private final Delivery delivery;
+  private final Run run;
+  private final Branch branch;
+  private final View inherited;
+  private final View base;
+
+  /** What the layer's owner hashes cover besides its own records. */
+  private final View hashedBelow;
+
+  /** The layer's last published stamp; 0 if this run founds it. */
+  private final long published;
+
+  private final Lookups lookups;
+  private final LayerWriter writer;
+
+  /** The delivery must be the one that may write its layer, in this version of the catalog. */
+  RunWriter(Gateway gateway, Lookups lookups, CatalogView catalog, Delivery delivery) {
+    this.gateway = gateway;
+    this.delivery = delivery;
+    run = delivery.getRun();
+    branch = Snapshots.branch(catalog, delivery.getLayer());
+    published = branch.getPublishedCount() == 0 ? 0 : Snapshots.lastPublished(branch);
+    inherited = Snapshots.inherited(catalog, branch);
+    base = published == 0 ? inherited : Snapshots.view(catalog, branch, published);
+    hashedBelow = branch.getOwnHashes() ? Delta.NOTHING : inherited;
+    this.lookups = lookups;
+    writer = new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch());
+  }
+
+  View base() {
+    return base;
+  }
+
+  /** Leaves the hash of an owner that the span cuts to {@link #finish}. */
+  ChunkReceipt write(Span span, Cargo cargo, Deadline deadline) {
+    List<Version> records = cargo.getRecordsList();
+    if (!records.isEmpty()) {
+      List<Version> stored =
+          lookups.inTurn(() -> readBack(span, records, writer.put(records, deadline), deadline));
+      if (!cargo.getRecut()) {
+        verify(stored, cargo, deadline);
+      }
+      List<Trail> held = hashed(withHashes(Trail.of(counted(stored, deadline))), deadline);
+      List<Trail.HashStep> steps =
+          gateway.lane().offload(() -> Trail.hashSteps(held, run.getStopsList())).await();
+      List<Trail.HashStep> whole =
+          steps.stream().filter(step -> !isCut(span, step.last().key())).toList();
+      lookups.inTurn(() -> writer.put(hashes(whole), deadline));
+    }
+    if (cargo.getUnchangedStopsCount() > 0) {
+      List<Version> commits = Lists.transform(cargo.getUnchangedStopsList(), Markers::unchangedAt);
+      lookups.inTurn(() -> writer.put(commits, deadline));
+    }
+    return ChunkReceipt.newBuilder()
+        .setSpan(span.toMessage())
+        .setRecords(records.size())
+        .setEpoch(delivery.getEpoch())
+        .build();
+  }
+
+  /** Compares what was read back, and the values that it replaces, with the source's figures. */
+  private void verify(List<Version> stored, Cargo cargo, Deadline deadline) {
+    Predicate<Trail> probed =
+        trail -> !cargo.getSampled() || Probes.includes(trail, Runs.stamp(run));
+    List<Trail> owned =
+        Trail.of(stored.stream().filter(each -> Keys.part(each.getKey()).isOwned()).toList());
+    List<Trail> based = withBases(owned, published, inherited, probed, deadline);
+    List<Trail> held =
+        cargo.getSampled()
+            ? Lists.transform(based, trail -> Probes.sampled(trail, Runs.stamp(run)))
+            : based;
+    List<Trail.HashStep> steps =
+        gateway.lane().offload(() -> Trail.hashSteps(held, run.getStopsList())).await();
+    List<Sum> expected =
+        cargo.getHashStepsList().stream().map(Sum::parse).filter(not(Sum.ZERO::equals)).toList();
+    if (!Lists.transform(steps, Trail.HashStep::amount).equals(expected)) {
+      throw mismatch(deadline);
+    }
+  }
+
+  private List<Version> counted(List<Version> stored, Deadline deadline) {
+    return branch.getOwnHashes() ? OwnHashes.counted(stored, lookups, inherited, deadline) : stored;
+  }
+
+  private List<Trail> hashed(List<Trail> read, Deadline deadline) {
+    return withBases(read, published, hashedBelow, trail -> true, deadline);
+  }
+
+  /**
+   * Once every chunk is in, stores the hashes of the owners that span chunks. Chunks of different
+   * cuts may overlap, so their steps are not added up; the layer is asked instead.
+   */
+  void finish(Collection<ChunkReceipt> receipts, Deadline deadline) {
+    Set<String> cut = cutOwners(receipts);
+    if (!isFounding() || !cut.isEmpty()) {
+      finish(cut, deadline);
+    }
+  }
+
+  /** The same for the owners that lie wholly within stretches of chunks, before the others come. */
+  void finishWithin(List<List<ChunkReceipt>> stretches, Deadline deadline) {
+    Set<String> inner = new TreeSet<>();
+    for (List<ChunkReceipt> stretch : stretches) {
+      inner.addAll(
+          Sets.difference(cutOwners(stretch), cutOwners(List.of(Stretches.joined(stretch)))));
+    }
+    finish(inner, deadline);
+  }
+
+  private static Set<String> cutOwners(Collection<ChunkReceipt> receipts) {
+    Set<String> cut = new TreeSet<>();
+    for (ChunkReceipt receipt : receipts) {
+      Stream.of(receipt.getSpan().getFrom(), receipt.getSpan().getTo())
+          .filter(Bounds::cutsOwner)
+          .forEach(bound -> cut.add(Keys.entity(bound)));
+    }
+    return cut;
+  }
+
+  private void finish(Set<String> cut, Deadline deadline) {
+    // Stragglers from earlier runs could bring back versions that pruning has since removed.
+    long settled = writer.fence(deadline);
+    List<Trail.HashStep> steps = new ArrayList<>();
+    Parallel.map(gateway.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
+        .forEach(steps::addAll);
+    steps.sort(Comparator.comparing(step -> step.last().key(), Spans.ORDER));
+    writer.put(hashes(steps), deadline);
+  }
+
+  /**
+   * Removes what an abandoned run wrote, from every shard, after fencing its writers out. Ends by
+   * fencing out this epoch too, or a slower eraser could remove what the new run writes.
+   */
+  void erase(Deadline deadline) {
+    ScanSpec unpublished =
+        unpublished(writer.fence(deadline), Long.MAX_VALUE - 1).toBuilder()
+            .clearSuperseded()
+            .build();
+    for (Span span = Spans.all(); span != null; ) {
+      Page page = readPage(unpublished, span, deadline);
+      writer.remove(
+          Lists.transform(Pages.versions(page), each -> each.toBuilder().clearValue().build()),
+          deadline);
+      boolean more =
+          Trail.of(Pages.versions(page)).stream()
+              .map(Trail::versions)
+              .anyMatch(LongTrail::isCutShort);
+      span = more ? span : Spans.after(span, page);
+    }
+    new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch() + 1).fence(deadline);
+  }
+
+  /** The records may just have been erased by a run that has displaced this one. */
+  private Failure mismatch(Deadline deadline) {
+    Arrival now = Arrival.of(gateway.catalog().refresh(deadline), delivery.getOrigin(), run);
+    if (!now.isWritable() || now.delivery().getEpoch() != delivery.getEpoch()) {
+      return UNAVAILABLE.because("another run has just taken over the mirror; try again");
+    }
+    return INVALID_ARGUMENT.because(
+        ("what this cluster holds for '%s' does not match the source's hashes; run `branchgraph"
+                + " check` on both, then delete the mirror and sync again")
+            .formatted(Runs.mirrorName(delivery.getOrigin(), run)));
+  }
+
+  private List<Trail.HashStep> hashSteps(String id, long settled, Deadline deadline) {
+    SortedMap<Long, Sum> amounts = new TreeMap<>();
+    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
+      Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
+      List<Version> ofShort = new ArrayList<>();
+      for (Trail trail : Trail.of(Pages.versions(page))) {
+        if (LongTrail.isCutShort(trail.versions())) {
+          addLong(trail, settled, amounts, deadline);
+        } else {
+          ofShort.addAll(trail.versions());
+        }
+      }
+      hashed(Trail.of(counted(ofShort, deadline)), deadline)
+          .forEach(trail -> trail.addTo(amounts, run.getStopsList()));
+      span = Spans.after(span, page);
+    }
+    ByteString key = Keys.ownerHash(Keys.header(id));
+    List<Layer> layers = new ArrayList<>(isFounding() ? List.of() : List.of(base.top()));
+    layers.addAll(hashedBelow.layers());
+    Trail hash =
+        new Trail(key, lookups.values(new View(layers), List.of(key), deadline).next(), List.of());
+    List<Trail.HashStep> steps = new ArrayList<>();
+    amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(hash, stop, sum)));
+    return steps;
+  }
+
+  /** Adds how far the record moves its owner's hash, holding only a few versions at a time. */
+  private void addLong(Trail read, long settled, Map<Long, Sum> amounts, Deadline deadline) {
+    List<Version> last =
+        read.versions().stream().filter(each -> each.getStamp() <= published).toList();
+    LongTrail later =
+        new LongTrail(
+            published,
+            run.getStopsList(),
+            (since, until) ->
+                versions(
+                    read.key(),
+                    history(settled, until).setSince(since).setHistoryBytes(LongTrail.BYTES_MAX),
+                    deadline));
+    while (later.hasNext()) {
+      List<Version> some = Stream.concat(last.stream(), later.next().stream()).toList();
+      long since = last.isEmpty() ? published : last.getFirst().getStamp();
+      withBases(Trail.of(counted(some, deadline)), since, hashedBelow, trail -> true, deadline)
+          .forEach(trail -> trail.addTo(amounts, run.getStopsList()));
+      last = List.of(some.getLast());
+    }
+  }
+
+  private List<Version> versions(ByteString key, ScanSpec.Builder spec, Deadline deadline) {
+    return lookups.versions(spec.build(), List.of(Spans.of(key)), deadline).getFirst();
+  }
+
+  /**
+   * As {@link #readBack}, without the record's other pieces. Its owner is cut, so has no hash yet.
+   */
+  private List<Version> readBackPiece(
+      ByteString key, List<Version> sent, long settled, Deadline deadline) {
+    ScanSpec.Builder own =
+        history(settled, sent.getLast().getStamp()).setSince(sent.getFirst().getStamp() - 1);
+    List<Version> versions = new ArrayList<>(versions(key, own, deadline));
+    if (!isFounding()) {
+      versions.addAll(versions(key, history(settled, published).clearHistory(), deadline));
+    }
+    return Keys.part(key).isOwned() ? versions : List.of();
+  }
+
+  /** The last trail of each step's owner must be that of its hash. */
+  private static List<Version> hashes(List<Trail.HashStep> steps) {
+    List<Version> hashes = new ArrayList<>(steps.size());
+    Sum hash = Sum.ZERO;
+    for (Trail.HashStep step : steps) {
+      ByteString key = step.last().key();
+      boolean sameOwner = !hashes.isEmpty() && hashes.getLast().getKey().equals(key);
+      hash = (sameOwner ? hash : Sum.parse(step.last().before())).plus(step.amount());
+      Version.Builder version = Version.newBuilder().setKey(key).setStamp(step.stamp());
+      hashes.add((hash.equals(Sum.ZERO) ? version : version.setValue(hash.toBytes())).build());
+    }
+    return hashes;
+  }
+
+  /**
+   * The versions of the owned records and of their owners' hashes, which lie a few steps on. A new
+   * layer holds nothing but this run, so one scan does for all the keys.
+   */
+  private List<Version> readBack(Span span, List<Version> sent, long settled, Deadline deadline) {
+    ByteString piece = Bounds.pieceKey(span.getTo());
+    if (piece != null) {
+      return readBackPiece(piece, sent, settled, deadline);
+    }
+    List<Span> spans =
+        isFounding()
+            ? List.of(Bounds.records(span))
+            : Lists.transform(ownedKeysAndHashes(sent), Spans::of);
+    ScanSpec.Builder spec = history(settled, Runs.stamp(run));
+    if (!isFounding()) {
+      spec.addStops(published).addAllStops(run.getStopsList());
+    }
+    List<Version> versions = new ArrayList<>(spans.size());
+    for (List<Version> found : lookups.versions(spec.build(), spans, deadline)) {
+      for (Version version : found) {
+        if (counts(version, span)) {
+          versions.add(version);
+        }
+      }
+    }
+    return versions;
+  }
+
+  private boolean counts(Version version, Span span) {
+    Part part = Keys.part(version.getKey());
+    return part == Part.CONTENT
+        ? version.getStamp() <= published || Spans.contains(span, Bounds.of(version))
+        : part.isOwned() || part == Part.OWNER_HASH;
+  }
+
+  /** Gives an empty trail to each owner's hash that the layer has no version of. */
+  private static List<Trail> withHashes(List<Trail> trails) {
+    List<Trail> all = new ArrayList<>(2 * trails.size());
+    for (int i = 0; i < trails.size(); i++) {
+      ByteString key = trails.get(i).key();
+      all.add(trails.get(i));
+      if (Keys.part(key) != Part.OWNER_HASH
+          && (i + 1 == trails.size() || !Keys.sameEntity(key, trails.get(i + 1).key()))) {
+        all.add(new Trail(Keys.ownerHash(key), null, List.of()));
+      }
+    }
+    return all;
+  }
+
+  /**
+   * Tells the versions above a stamp from those that they supersede, and looks up the wanted ones
+   * below.
+   */
+  private List<Trail> withBases(
+      List<Trail> read, long since, View below, Predicate<Trail> wanted, Deadline deadline) {
+    List<Trail> trails = new ArrayList<>(read);
+    List<Integer> unknown = new ArrayList<>();
+    for (int i = 0; i < trails.size(); i++) {
+      List<Version> all = trails.get(i).versions();
+      if (!all.isEmpty() && all.getFirst().getStamp() <= since) {
+        ByteString before = Change.valueOf(all.getFirst());
+        trails.set(i, new Trail(trails.get(i).key(), before, all.subList(1, all.size())));
+      } else if (!below.layers().isEmpty() && wanted.test(trails.get(i))) {
+        unknown.add(i);
+      }
+    }
+    List<ByteString> keys = unknown.stream().map(i -> trails.get(i).key()).toList();
+    Iterator<@Nullable ByteString> before = lookups.values(below, keys, deadline);
+    for (int i : unknown) {
+      trails.set(i, new Trail(trails.get(i).key(), before.next(), trails.get(i).versions()));
+    }
+    return trails;
+  }
+
+  /** Reads the versions above the published stamp, each record's followed by its published one. */
+  private ScanSpec unpublished(long settled, long until) {
+    return history(settled, until)
+        .setSince(published)
+        .setSuperseded(true)
+        .setHistoryBytes(LongTrail.BYTES_MAX)
+        .build();
+  }
+
+  private ScanSpec.Builder history(long settled, long until) {
+    return new Layer(branch.getId(), until, settled, true).spec(0, false).setHistory(true);
+  }
+
+  private Page readPage(ScanSpec spec, Span span, Deadline deadline) {
+    return gateway.reader().layers().scan(spec, span, deadline);
+  }
+
+  private boolean isFounding() {
+    return published == 0;
+  }
+
+  private static boolean isCut(Span span, ByteString key) {
+    return (Bounds.cutsOwner(span.getFrom()) && Keys.sameEntity(key, span.getFrom()))
+        || (Bounds.cutsOwner(span.getTo()) && Keys.sameEntity(key, span.getTo()));
+  }
+
+  private static List<ByteString> ownedKeysAndHashes(List<Version> records) {
+    List<ByteString> keys = new ArrayList<>(2 * records.size());
+    for (Version record : records) {
+      ByteString key = record.getKey();
+      if (Keys.part(key).isOwned() && (keys.isEmpty() || !keys.getLast().equals(key))) {
+        if (!keys.isEmpty() && !Keys.sameEntity(key, keys.getLast())) {
+          keys.add(Keys.ownerHash(keys.getLast()));
+        }
+        keys.add(key);
+      }
+    }
+    if (!keys.isEmpty()) {
+      keys.add(Keys.ownerHash(keys.getLast()));
+    }
+    return keys;
+  }
+}

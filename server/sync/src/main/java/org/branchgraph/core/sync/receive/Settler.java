@@ -1,0 +1,312 @@
+package org.branchgraph.core.sync.receive;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.branchgraph.api.Origins;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.SettleRequest;
+import org.branchgraph.api.SettleResult;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.sync.ChunkReceipt;
+import org.branchgraph.core.sync.chunk.Cutter;
+import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.sync.lineage.Verdict;
+import org.branchgraph.core.transaction.Gateway;
+
+/**
+ * Moves an origin's deliveries on, one round a call: places those that were waiting, erases what
+ * they replace, writes their spooled chunks, and publishes those that are complete.
+ */
+public final class Settler {
+  private static final int RUNS_PER_ROUND = 1000;
+  private static final int RUNS_AT_ONCE = 128;
+  private static final int CHUNKS_PER_ROUND = 64;
+  private static final int CHUNKS_AT_ONCE = 4;
+  private static final int CHUNK_RECORDS = 10_000;
+  private static final int CHUNKS_PER_CATCH_UP = 8;
+
+  private record Spooled(Arrival arrival, ChunkReceipt receipt) {}
+
+  private final Gateway gateway;
+  private final Caller caller;
+  private final Inbox inbox;
+  private final CatalogView catalog;
+  private final String origin;
+  private final List<Arrival> arrivals;
+  private final Deadline deadline;
+
+  public Settler(Gateway gateway, Caller caller, String origin, Deadline deadline) {
+    this.caller = caller;
+    this.gateway = gateway;
+    this.origin = origin;
+    this.deadline = deadline;
+    inbox = new Inbox(gateway, caller);
+    catalog = gateway.catalog().refresh(deadline);
+    // Those for a mirror that has been protected wait, and do not hold up the others.
+    arrivals =
+        Arrival.under(catalog, origin + "/").stream()
+            .filter(each -> each.mirror().map(caller::isAdmittedBy).orElse(true))
+            .toList();
+  }
+
+  public SettleResult settle(SettleRequest request) {
+    SettleResult.Builder result = SettleResult.newBuilder();
+    if (publish()
+        || erase()
+        || drop()
+        || place()
+        || unspool()
+        || catchUp()
+        || join(request.getJoinsList())) {
+      return result.setMore(true).build();
+    }
+    for (Run run : request.getRunsList()) {
+      Runs.check(run);
+      Arrival arrival = Arrival.of(catalog, origin, run);
+      if (!arrival.isOutdated()) {
+        arrival.mirror().ifPresent(caller::requireAdmittedBy);
+      }
+      result.addRuns(arrival.status());
+    }
+    return result.build();
+  }
+
+  private boolean publish() {
+    List<Arrival> complete =
+        some(each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty());
+    if (complete.isEmpty()) {
+      return false;
+    }
+    Parallel.map(
+        gateway.lane(),
+        complete,
+        RUNS_AT_ONCE,
+        each -> {
+          writer(each).finish(each.written(), deadline);
+          return Done.DONE;
+        });
+    List<Branch> branches =
+        complete.stream()
+            .map(each -> Snapshots.branch(catalog, each.delivery().getLayer()))
+            .toList();
+    long settledAt = new Snapshots(gateway).settle(branches, deadline);
+    return book(complete, (bookings, each) -> bookings.publish(each, settledAt));
+  }
+
+  private boolean erase() {
+    List<Arrival> erasing = some(each -> each.isPlaced() && each.delivery().getErasing());
+    erasing.forEach(each -> writer(each).erase(deadline));
+    return book(erasing, Bookings::erased);
+  }
+
+  private boolean drop() {
+    return book(
+        some(Settler::isPointless),
+        (bookings, each) -> {
+          if (isPointless(bookings.current(each))) {
+            bookings.drop(each);
+          }
+        });
+  }
+
+  /** A run that brings a mirror what it is owed has that verdict too. */
+  private static boolean isPointless(Arrival arrival) {
+    Verdict verdict = arrival.verdict();
+    return !verdict.isWanted() && !(verdict instanceof Verdict.Owed);
+  }
+
+  private boolean place() {
+    return book(
+        some(Settler::isPlaceable),
+        (bookings, seen) -> {
+          Arrival arrival = bookings.current(seen);
+          if (isPlaceable(arrival)) {
+            bookings.place(arrival, arrival.verdict(), arrival.missing().isEmpty());
+          }
+        });
+  }
+
+  private static boolean isPlaceable(Arrival arrival) {
+    return arrival.delivery().getSpool() != 0
+        && !arrival.isPlaced()
+        && Bookings.mayPlace(arrival, arrival.verdict(), arrival.missing().isEmpty());
+  }
+
+  private boolean unspool() {
+    List<Spooled> due = new ArrayList<>();
+    for (Arrival arrival : some(each -> each.delivery().getSpool() != 0 && each.isWritable())) {
+      arrival.spooled().stream()
+          .filter(
+              receipt -> !arrival.has(arrival.delivery().getEpoch(), Span.of(receipt.getSpan())))
+          .forEach(receipt -> due.add(new Spooled(arrival, receipt)));
+    }
+    // Callers that settle at the same time then mostly take different chunks.
+    Collections.shuffle(due, gateway.lane().random());
+    List<Spooled> round = due.stream().limit(CHUNKS_PER_ROUND).toList();
+    inbox.receive(Parallel.map(gateway.lane(), round, CHUNKS_AT_ONCE, this::unspool), deadline);
+    return !due.isEmpty();
+  }
+
+  /** A run whose chunk can never be written must not hold up the origin's others for ever. */
+  private Optional<Inbox.Stored> unspool(Spooled spooled) {
+    try {
+      return inbox.unspool(spooled.arrival(), spooled.receipt(), deadline);
+    } catch (Failure failure) {
+      if (!failure.isTransient()) {
+        book(List.of(spooled.arrival()), Bookings::drop);
+      }
+      throw failure;
+    }
+  }
+
+  private boolean catchUp() {
+    List<Copies.Held> owing =
+        Copies.under(catalog, origin).stream()
+            .filter(each -> !each.copy().getOwedTo().isEmpty())
+            .filter(each -> mayWrite(each.copy().getOwedTo()))
+            .limit(CHUNKS_PER_ROUND)
+            .toList();
+    Parallel.map(
+        gateway.lane(),
+        // Two that owe the same mirror would take it from each other in turn.
+        List.copyOf(
+            owing.stream()
+                .collect(
+                    Collectors.toMap(
+                        each -> each.copy().getOwedTo(), each -> each, (a, b) -> a, TreeMap::new))
+                .values()),
+        CHUNKS_AT_ONCE,
+        each -> {
+          catchUp(each);
+          return Done.DONE;
+        });
+    return !owing.isEmpty();
+  }
+
+  private boolean mayWrite(String name) {
+    Branch holder = catalog.branchNamed(name);
+    return holder == null || caller.isAdmittedBy(holder);
+  }
+
+  /** Syncs a mirror from a hidden copy of a later state, as if that were the source. */
+  private void catchUp(Copies.Held owing) {
+    String name = owing.copy().getOwedTo();
+    Branch holder = catalog.branchNamed(name);
+    Copies.Held mirror = holder == null ? null : Copies.at(catalog, holder.getId());
+    SourceBranch source = owing.copy().getSource();
+    if (mirror == null || !mirror.follows(source) || mirror.last() >= owing.last()) {
+      book(List.of(owing), Bookings::review);
+      return;
+    }
+    Run.Builder run =
+        Run.newBuilder()
+            .setBranch(source)
+            .setName(name.substring(origin.length() + 1))
+            .setBase(source)
+            .setBaseStamp(mirror.last())
+            .setDirect(true)
+            .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
+            .addAllBases(owing.copy().getBasesList())
+            .addStops(owing.last());
+    if (owing.branch().hasDescent()) {
+      run.setDescent(owing.branch().getDescent());
+    }
+    Arrival arrival = Arrival.of(catalog, origin, Runs.handOn(owing.branch(), run).build());
+    if (!arrival.isPlaced()) {
+      book(List.of(arrival), (bookings, seen) -> bookings.takeOver(seen, mirror.layer()));
+      arrival = arrival.in(gateway.catalog().view());
+    }
+    if (arrival.isWritable()) {
+      copy(owing, arrival);
+    }
+  }
+
+  private boolean join(List<Run> joins) {
+    if (!joins.isEmpty() && !Origins.isRestoring(origin)) {
+      throw INVALID_ARGUMENT.because("only a restore joins runs");
+    }
+    joins.forEach(Runs::check);
+    List<Joins.Step> steps =
+        joins.stream()
+            .flatMap(join -> Joins.next(catalog, origin, join).stream())
+            .limit(CHUNKS_PER_ROUND)
+            .toList();
+    book(steps, (bookings, step) -> bookings.admit(bookings.arrival(origin, step.run()), true));
+    Parallel.forEach(
+        gateway.lane(),
+        steps,
+        CHUNKS_AT_ONCE,
+        step -> {
+          Arrival arrival = Arrival.of(gateway.catalog().view(), origin, step.run());
+          if (arrival.isWritable()) {
+            copy(step.part(), arrival);
+          }
+        });
+    return !steps.isEmpty();
+  }
+
+  /** Writes some chunks of a run whose stops another copy has. */
+  private void copy(Copies.Held from, Arrival arrival) {
+    RunWriter writer = writer(arrival);
+    Cutter cutter =
+        new Cutter(
+            gateway,
+            new Lookups(gateway),
+            writer.base(),
+            Runs.since(arrival.run()),
+            arrival.run().getStopsList(),
+            stop -> Snapshots.view(catalog, from.branch(), stop));
+    List<Span> missing = new ArrayList<>(arrival.missing());
+    List<Optional<Inbox.Stored>> stored = new ArrayList<>();
+    while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {
+      Span span = missing.removeLast();
+      try (Account account = gateway.heap().open()) {
+        Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline.chargedTo(account));
+        ChunkReceipt receipt = writer.write(cut.span(), cut.cargo(), deadline);
+        stored.add(Optional.of(new Inbox.Stored(arrival, receipt)));
+        if (!cut.span().equals(span)) {
+          missing.add(Spans.between(cut.span().getTo(), span.getTo()));
+        }
+      }
+    }
+    inbox.receive(stored, deadline);
+  }
+
+  private List<Arrival> some(Predicate<Arrival> due) {
+    return arrivals.stream().filter(due).limit(RUNS_PER_ROUND).toList();
+  }
+
+  private RunWriter writer(Arrival arrival) {
+    return new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery());
+  }
+
+  /** Returns whether there was anything to book. */
+  private <T> boolean book(List<T> items, BiConsumer<Bookings, T> step) {
+    if (!items.isEmpty()) {
+      inbox.book(
+          items.size(), deadline, bookings -> items.forEach(each -> step.accept(bookings, each)));
+    }
+    return !items.isEmpty();
+  }
+}

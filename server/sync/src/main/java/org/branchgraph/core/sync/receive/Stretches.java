@@ -1,0 +1,56 @@
+package org.branchgraph.core.sync.receive;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.sync.ChunkReceipt;
+
+/** Receipts that leave no gap between them. Every node holds them, so they are joined. */
+final class Stretches {
+  private Stretches() {}
+
+  /** Those of two or more receipts. */
+  static List<List<ChunkReceipt>> of(Collection<ChunkReceipt> receipts) {
+    List<List<ChunkReceipt>> stretches = new ArrayList<>();
+    ByteString reached = null;
+    for (ChunkReceipt receipt :
+        receipts.stream()
+            .sorted(Comparator.comparing(each -> each.getSpan().getFrom(), Spans.ORDER))
+            .toList()) {
+      Span span = Span.of(receipt.getSpan());
+      if (reached == null || Spans.ORDER.compare(reached, span.getFrom()) < 0) {
+        stretches.add(new ArrayList<>());
+        reached = span.getTo();
+      }
+      stretches.getLast().add(receipt);
+      reached = Comparators.max(reached, span.getTo(), Spans.ORDER);
+    }
+    return stretches.stream().filter(stretch -> stretch.size() > 1).toList();
+  }
+
+  static ChunkReceipt joined(List<ChunkReceipt> stretch) {
+    ByteString to =
+        stretch.stream().map(each -> each.getSpan().getTo()).max(Spans.ORDER).orElseThrow();
+    return stretch.getFirst().toBuilder()
+        .setSpan(Spans.between(stretch.getFirst().getSpan().getFrom(), to).toMessage())
+        .setRecords(stretch.stream().mapToLong(ChunkReceipt::getRecords).sum())
+        .setMoreChunks(chunks(stretch) - 1)
+        .build();
+  }
+
+  /** Whether the receipt is a joined one with all of the span. */
+  static boolean includes(ChunkReceipt receipt, Span span) {
+    return receipt.getMoreChunks() > 0
+        && Spans.ORDER.compare(receipt.getSpan().getFrom(), span.getFrom()) <= 0
+        && Spans.ORDER.compare(span.getTo(), receipt.getSpan().getTo()) <= 0;
+  }
+
+  static long chunks(Collection<ChunkReceipt> receipts) {
+    return receipts.stream().mapToLong(each -> 1 + each.getMoreChunks()).sum();
+  }
+}
