@@ -57,9 +57,9 @@ final class DataFolder implements AutoCloseable {
   /**
    * Rises with every change that an older release would misread. Folders of format 2 also say 1.
    */
-  private static final String FORMAT = "4";
+  private static final String FORMAT = "5";
 
-  private static final Set<String> FORMATS_READ = Set.of("1", "3", FORMAT);
+  private static final Set<String> FORMATS_READ = Set.of("1", "3", "4", FORMAT);
   private static final String DESCRIPTION = "node.properties";
   private static final String SET_ASIDE = "set-aside-";
   private static final String STOPPING = "stopping";
@@ -104,7 +104,7 @@ final class DataFolder implements AutoCloseable {
       FileSeal.inspect(folder.log());
       if (!format.equals(FORMAT)) {
         // From format 3 on, an upgrade moves no data.
-        if (!format.equals("3") && RocksStore.holdsData(folder.store())) {
+        if (format.compareTo("3") < 0 && RocksStore.holdsData(folder.store())) {
           check.run(folder);
         }
         folder.describe(address);

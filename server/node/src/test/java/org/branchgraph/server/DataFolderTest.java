@@ -18,10 +18,10 @@ class DataFolderTest {
 
   @Test
   void refusesAnUnknownFormat() throws IOException {
-    Files.writeString(dir.resolve("node.properties"), "format=5\naddress=" + ADDRESS);
+    Files.writeString(dir.resolve("node.properties"), "format=6\naddress=" + ADDRESS);
     assertThatIOException()
         .isThrownBy(() -> DataFolder.open(dir, ADDRESS))
-        .withMessageContaining("format 5");
+        .withMessageContaining("format 6");
     assertThat(dir.resolve("data")).doesNotExist();
   }
 
@@ -33,7 +33,7 @@ class DataFolderTest {
     assertThat(description).content().contains("format=1");
 
     DataFolder.open(dir, ADDRESS).close();
-    assertThat(description).content().contains("format=4", ADDRESS);
+    assertThat(description).content().contains("format=5", ADDRESS);
   }
 
   @Test

@@ -11,7 +11,7 @@ import java.util.Locale;
  * cluster is 0 while the node has none.
  */
 record Hello(Traffic traffic, int lane, long cluster, String node) {
-  static final short WIRE_VERSION = 5;
+  static final short WIRE_VERSION = 6;
   static final int LANES_MAX = 256;
   private static final int FIXED_BYTES = 12;
 

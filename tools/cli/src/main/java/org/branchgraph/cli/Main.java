@@ -20,7 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "branchgraph",
     description = "A distributed graph store with branches.",
-    version = "branchgraph 0.3.2",
+    version = "branchgraph 0.4.0",
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)

@@ -104,7 +104,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3", "4"})
+  @ValueSource(strings = {"1", "2", "3", "4-early", "4"})
   void anOlderBackupRestoresWhole(String format) throws IOException {
     unpack(format);
     Path fresh = dir.resolve("fresh");
@@ -117,11 +117,11 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1-early", "1", "2", "3", "4"})
+  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4"})
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();
-    assertThat(dir.resolve("node-0/node.properties")).content().contains("format=4");
+    assertThat(dir.resolve("node-0/node.properties")).content().contains("format=5");
     Path config = cluster.clientConfig();
     try (Database db = cluster.connect()) {
       assertThat(digests(db)).isEqualTo(isFrom3On(format) ? DIGESTS_OF_3 : DIGESTS);
