@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and why the choice fell as it did.
 An entry describes the code of its time, and says at its top if its design has since been replaced. The [manual](../README.md#manual) describes today's product,
-and its [glossary](../docs/architecture.md#glossary) explains the words. "The customer" is the laboratory whose [night](../docs/performance.md#the-night) the store is built for.
+and its [glossary](../docs/design/architecture.md#glossary) explains the words. "The customer" is the laboratory whose [night](../docs/reference/performance.md#the-night) the store is built for.
 
 ## Transactions
 

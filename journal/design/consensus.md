@@ -14,7 +14,7 @@ log, replicator and apply threads each took a turn. The library also could not r
 - Heartbeats of all groups on a lane share a packet, and followers learn of a commit with the next entry or heartbeat.
 - While entries come often, only the followers that a commit needs get each at once. The others get several together.
 
-[Replication](../../docs/replication.md) has the rules, and [Checking our own consensus](checking-consensus.md) the evidence.
+[Replication](../../docs/design/replication.md) has the rules, and [Checking our own consensus](checking-consensus.md) the evidence.
 
 ## Against the library
 

@@ -1,6 +1,6 @@
 # Frames, and many commits from one Python thread
 
-> Partly replaced. Integers among doubles are now read as doubles: [docs/clients.md](../../docs/clients.md#frames) has the present dtypes.
+> Partly replaced. Integers among doubles are now read as doubles: [docs/clients.md](../../docs/reference/clients.md#frames) has the present dtypes.
 
 ## The problem
 

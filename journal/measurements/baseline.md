@@ -1,6 +1,6 @@
 # The baseline
 
-> These figures are from before release 0.1.0. [docs/performance.md](../../docs/performance.md) has today's.
+> These figures are from before release 0.1.0. [docs/performance.md](../../docs/reference/performance.md) has today's.
 
 Commit `f55004b4cb5fa13ee953c073ef7840962f7f769d` is the first on which `workloads/night.json` ran unchanged
 and passed its checks, on 3 and on 9 nodes, with collection and sync on. It already holds the first few speed

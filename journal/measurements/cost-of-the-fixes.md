@@ -27,7 +27,7 @@ night --nodes 5 --server-cores 16-27 --client-cores 28-31 --set kill_node_at_sec
 wait
 ```
 
-The load is fixed and the warm-up is short, so the costs include compiling and cannot be compared with those in [Performance](../../docs/performance.md). The highest rate was not measured.
+The load is fixed and the warm-up is short, so the costs include compiling and cannot be compared with those in [Performance](../../docs/reference/performance.md). The highest rate was not measured.
 Every run committed 9,966 to 10,039 times a second, with no refusal or unknown outcome.
 
 In the tables, latencies are in ms for weak edits, weak reads and strong transactions. *Gap* is `longest_commit_gap_ms`. It counts for a whole branch, so it can be shorter than the slowest commit.

@@ -50,7 +50,7 @@ Both were traced later, on other seeds.
 | `RightsTest` | 400 each from 5300000, 5310000 and 5320000 | None failed |
 
 In seed 5100241 a strong transaction's `snapshot` lay below a commit that had been acknowledged 233 ms earlier, and that changed nothing which it read. Its reads were right.
-Two nodes had begun two eras after a power cut, under delayed messages, and for about a second their clocks were 230 to 280 ms apart. [P2](../../docs/guarantees.md#p2-strong-transactions-are-serializable) allows that error up to the difference
+Two nodes had begun two eras after a power cut, under delayed messages, and for about a second their clocks were 230 to 280 ms apart. [P2](../../docs/reference/guarantees.md#p2-strong-transactions-are-serializable) allows that error up to the difference
 between the clocks. `History.checkAgainstTheClock` takes that difference to be at most 50 ms. The check is left as strict as it is, so that seed still fails.
 
 `TransportTest.framesOfAnySizeArriveInOrderAndAreAnswered` once waited in vain, at a load of over 100 on 32 cores, and passed 60 times of 60 at a load of 50. A receiver that is held up for 3.5 s in the middle of its large frame

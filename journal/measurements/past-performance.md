@@ -1,7 +1,7 @@
 # Performance of 0.1.0 and 0.2.0
 
 > This was the manual's page on performance at 0.2.0. "Now" means the commit that a table or its text names, and "the customer's load" is one
-> node's share of the night. [docs/performance.md](../../docs/performance.md) has today's figures.
+> node's share of the night. [docs/performance.md](../../docs/reference/performance.md) has today's figures.
 
 There are two goals, and neither is met: a tenth of release 0.1.0's cost at the customer's load, and ten times PostgreSQL's
 rate on three saturated nodes. [speed.md](speed.md) has profiles, and [past-scale.md](past-scale.md) the runs on up to 1,000 nodes.
@@ -30,7 +30,7 @@ that `up --retention 10s` had started on those cores. Latencies are in ms for we
 | Now (6b6ea9e) | 1,475; 1,541; 1,505 | 4.9 / 1.3 / 6.2 | 14 / 7 / 17 | Every run |
 | Release 0.1.0 (5f1a0a3) | 261; 262; 260 | 12 / 3.9 / 23 | 87 / 51 / 121 | No run |
 
-That is 5.8 times cheaper. Every run held the rate and passed its [checks](../../docs/benchmark.md#checks).
+That is 5.8 times cheaper. Every run held the rate and passed its [checks](../../docs/reference/benchmark.md#checks).
 
 - Content is 500 bytes an entity, less than the file has, so that 18 nodes fit on one disk.
 - The runs are short, and their processor time includes the JIT compiler's, which was about a fifth in one profile.
@@ -58,7 +58,7 @@ A fork's p99 was also about twice as long. The cause has not been found.
 
 Three nodes share 12 virtual cores and one disk, and the generator has 4 more
 (`--server-cores 0-11 --client-cores 12-15`). Commits are synced on a majority, every `bench` run has a fresh seed,
-and every run passed its [checks](../../docs/benchmark.md#checks). A p99 is given in ms for weak edits / weak reads / strong
+and every run passed its [checks](../../docs/reference/benchmark.md#checks). A p99 is given in ms for weak edits / weak reads / strong
 transactions. A cell with three figures holds three rounds, in each of which the systems ran in turn.
 
 | Machine | |

@@ -1,7 +1,7 @@
 # Release 0.1.0 on up to 1,000 nodes
 
 > This was the manual's page on scale at 0.2.0, which is "the current code" below. [scale.md](scale.md) tells what these runs broke, and
-> [docs/scale.md](../../docs/scale.md) has today's figures.
+> [docs/scale.md](../../docs/reference/scale.md) has today's figures.
 
 These runs are of release 0.1.0, which spread forks evenly and had another consensus. The current code has not been run across
 machines; [past-performance.md](past-performance.md#the-customers-load) has its cost at this load on one machine.

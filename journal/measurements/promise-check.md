@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-`./branchgraph torture promises` is the check. [docs/torture.md](../../docs/torture.md) has its list of promises, its work and its rules.
+`./branchgraph torture promises` is the check. [docs/torture.md](../../docs/design/torture.md) has its list of promises, its work and its rules.
 A model that wrote none of the store made the list from the promises, the interface and the pages under `docs/`, and wrote the
 new clients and judges. Two earlier checks, described [at the end](#the-earlier-checks), were thrown away after use.
 

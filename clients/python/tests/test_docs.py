@@ -17,7 +17,7 @@ from reading import props
 from branchgraph import Branch
 
 ROOT = LAUNCHER.parent
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*/*.md")])
 
 # These would change the machine or run this test again; the Java tests run the demo.
 NOT_RUN = re.compile(r"^(pip |mvn |export PYTHONPATH|\./branchgraph demo|\./test).*$", re.M)
@@ -87,13 +87,13 @@ def test_the_tutorial_while_a_node_dies_under_its_pool(
         return [*results.get(), pool.apply(route, last)]
 
     monkeypatch.setattr(Pool, "starmap", starmap)
-    reader.follow("docs/tutorial.md")
+    reader.follow("docs/guide/tutorial.md")
     assert killed
 
 
 def test_the_readme_and_then_the_clients_page(reader: Reader) -> None:
     reader.follow("README.md")
-    reader.follow("docs/clients.md")
+    reader.follow("docs/reference/clients.md")
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)

@@ -9,7 +9,7 @@ import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Max;
 import org.branchgraph.bench.Tally.Sum;
 
-/** The figures of a run, by the names that docs/benchmark.md explains. */
+/** The figures of a run, by the names that docs/reference/benchmark.md explains. */
 public final class Result {
   private final Map<String, Object> figures = new LinkedHashMap<>();
   private List<String> problems = List.of();

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A workload file. Every instance is valid; docs/benchmark.md explains the fields. */
+/** A workload file. Every instance is valid; docs/reference/benchmark.md explains the fields. */
 public record Workload(
     long seed,
     Graph graph,

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows docs/operations.md from the packed archive. The machines' names lead to loopback, but are
- * not spelled that way, so everything runs over TLS.
+ * Follows docs/guide/operations.md from the packed archive. The machines' names lead to loopback,
+ * but are not spelled that way, so everything runs over TLS.
  */
 class ArchiveIT {
   private static final String BRANCHGRAPH = "opt/bin/branchgraph ";

@@ -65,8 +65,8 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Tries every kind of token on all that the API's descriptors declare, at each node of a real
- * cluster. It must be denied exactly where docs/security.md says, and so a new call fails here
- * until it is listed.
+ * cluster. It must be denied exactly where docs/guide/security.md says, and so a new call fails
+ * here until it is listed.
  */
 @Timeout(300)
 class DenialTest {

@@ -40,7 +40,7 @@ public enum Promise {
     this.statement = statement;
   }
 
-  /** Its heading in docs/guarantees.md, if it has one. */
+  /** Its heading in docs/reference/guarantees.md, if it has one. */
   public String guarantee() {
     return guarantee;
   }

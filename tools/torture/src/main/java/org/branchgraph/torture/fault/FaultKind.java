@@ -2,7 +2,7 @@ package org.branchgraph.torture.fault;
 
 import java.util.Locale;
 
-/** What can be done to a local cluster. docs/torture.md describes each. */
+/** What can be done to a local cluster. docs/design/torture.md describes each. */
 public enum FaultKind {
   KILL,
   PAUSE,
