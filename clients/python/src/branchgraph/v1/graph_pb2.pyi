@@ -32,18 +32,28 @@ class Entity(_message.Message):
     def __init__(self, id: _Optional[str] = ..., type: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ..., content: _Optional[bytes] = ..., kept: bool = ...) -> None: ...
 
 class Link(_message.Message):
-    __slots__ = ["key", "props", "source", "target", "type"]
+    __slots__ = ["key", "origins", "props", "source", "target", "type"]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    ORIGINS_FIELD_NUMBER: _ClassVar[int]
     PROPS_FIELD_NUMBER: _ClassVar[int]
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     TARGET_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     key: str
+    origins: _containers.RepeatedCompositeFieldContainer[LinkOrigin]
     props: _containers.RepeatedCompositeFieldContainer[Prop]
     source: str
     target: str
     type: str
-    def __init__(self, source: _Optional[str] = ..., type: _Optional[str] = ..., target: _Optional[str] = ..., key: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., type: _Optional[str] = ..., target: _Optional[str] = ..., key: _Optional[str] = ..., props: _Optional[_Iterable[_Union[Prop, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[LinkOrigin, _Mapping]]] = ...) -> None: ...
+
+class LinkOrigin(_message.Message):
+    __slots__ = ["row", "table"]
+    ROW_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    row: str
+    table: str
+    def __init__(self, table: _Optional[str] = ..., row: _Optional[str] = ...) -> None: ...
 
 class Problem(_message.Message):
     __slots__ = ["code", "contended", "cut_off", "message", "overloaded", "unreached"]

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.IdPage;
 import org.branchgraph.api.LinksVersion;
@@ -212,6 +213,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
     String target = "";
     String key = "";
     Map<String, Object> props = null;
+    List<Link.Origin> origins = List.of();
     int outer = enter();
     for (int tag; (tag = in.readTag()) != 0; ) {
       switch (tag) {
@@ -220,11 +222,31 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 3 << 3 | SIZED -> target = in.readString();
         case 4 << 3 | SIZED -> key = in.readString();
         case 5 << 3 | SIZED -> props = prop(props);
+        case 6 << 3 | SIZED -> origins = origin(origins);
         default -> in.skipField(tag);
       }
     }
     in.popLimit(outer);
-    return new Link(source, type, target, key, sealed(props));
+    return new Link(source, type, target, key, sealed(props), origins);
+  }
+
+  /** Adds the origin to those read so far. Most links have one at most. */
+  private List<Link.Origin> origin(List<Link.Origin> earlier) throws IOException {
+    String table = "";
+    String row = "";
+    int outer = enter();
+    for (int tag; (tag = in.readTag()) != 0; ) {
+      switch (tag) {
+        case 1 << 3 | SIZED -> table = name();
+        case 2 << 3 | SIZED -> row = in.readString();
+        default -> in.skipField(tag);
+      }
+    }
+    in.popLimit(outer);
+    var origin = new Link.Origin(table, row);
+    return earlier.isEmpty()
+        ? List.of(origin)
+        : Stream.concat(earlier.stream(), Stream.of(origin)).toList();
   }
 
   /** Adds the prop to those read so far, if any. */

@@ -143,6 +143,9 @@ final class LinkList extends AbstractList<Link> implements RandomAccess {
     long bytes = 0;
     if (part instanceof Link link) {
       bytes = LINK_BYTES + bytesOf(link.target()) + bytesOf(link.key());
+      for (Link.Origin origin : link.origins()) {
+        bytes += VALUE_BYTES + bytesOf(origin.row());
+      }
       for (Object value : link.props().values()) {
         bytes += 2 * VALUE_BYTES + bytesOf(value);
       }

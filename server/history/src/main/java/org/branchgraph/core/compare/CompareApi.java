@@ -169,7 +169,7 @@ public final class CompareApi {
 
   private static DiffPage diff(Difference.Slice slice, PageRequest request) {
     DiffPage.Builder page = DiffPage.newBuilder().addAllEntities(slice.entities());
-    slice.links().forEach(link -> page.addLinks(Difference.link(link)));
+    slice.visibleLinks().forEach(link -> page.addLinks(Difference.link(link)));
     rest(slice, request).ifPresent(page::setRest);
     return page.build();
   }

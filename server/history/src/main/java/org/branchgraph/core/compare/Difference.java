@@ -11,6 +11,7 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkChange;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
@@ -26,7 +27,18 @@ import org.jspecify.annotations.Nullable;
 /** What differs between two views in users' terms: whole entities, and each link once. */
 public final class Difference {
   /** The links are given by their outgoing records. An empty resume is the end. */
-  public record Slice(List<EntityChange> entities, List<Change> links, ByteString resume) {}
+  public record Slice(List<EntityChange> entities, List<Change> links, ByteString resume) {
+    /** Without the links' origins, which only a merge carries over. */
+    public List<Change> visibleLinks() {
+      return links.stream()
+          .map(
+              link ->
+                  new Change(
+                      link.key(), Origins.without(link.before()), Origins.without(link.after())))
+          .filter(Change::differs)
+          .toList();
+    }
+  }
 
   private static final int SLICE_BYTES = 8 << 20;
 

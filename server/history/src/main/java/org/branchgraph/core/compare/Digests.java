@@ -23,7 +23,7 @@ final class Digests {
       sum = sum.plus(Sum.of(change));
       entities += growth(change);
     }
-    for (Change link : slice.links()) {
+    for (Change link : slice.visibleLinks()) {
       sum = sum.plus(Sum.of(link));
       links += growth(link);
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.core.graph.Records;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class Nans {
     return props.stream()
             .map(Prop::getValue)
             .anyMatch(each -> isNan(each) || PackedLists.isList(each))
-        ? Records.linkValue(canonical(props))
+        ? Origins.with(Records.linkValue(canonical(props)), Origins.of(value))
         : value;
   }
 

@@ -5,6 +5,8 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,15 +15,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityState;
+import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -37,11 +40,12 @@ import org.jspecify.annotations.Nullable;
  * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
  * They are in dispute if they follow a prop in conflict, as in a river table, or if both sides have
  * replaced the same link by others of its type.
+ *
+ * <p>A link's {@link Origins} say that a table made it. Links from before they were stored have
+ * none, so a link also counts as rerouted if its type and key recur with another far end. Keys that
+ * a client generates never do.
  */
 final class Reroutes {
-  /** The keys that import gives to rows without one. */
-  private static final Pattern COUNTED = Pattern.compile("0(-\\d+)?");
-
   private static final int ENTITIES_AT_ONCE = 100;
 
   /** An entity with more links than this is a hub, whose links are no alternatives. */
@@ -80,11 +84,12 @@ final class Reroutes {
       Change link = changes.get(i);
       boolean bothRemoved = link.after() == null && inTarget.get(i) == null;
       boolean moved = (link.before() == null) != (link.after() == null);
-      boolean imported = isImported(link.key());
       // A limited merge may take a link without the removal of the one that it replaces.
       boolean added = link.before() == null && (prefers || picks.isLimited());
-      if (moved && (bothRemoved || added || (prefers && imported))) {
-        ends.addAll(Keys.ends(link.key()).subList(0, prefers && imported ? 2 : 1));
+      if (moved
+          && (bothRemoved || added || prefers)
+          && !Keys.entity(link.key()).equals(Keys.ROOT)) {
+        ends.addAll(Keys.ends(link.key()).subList(0, prefers ? 2 : 1));
       }
     }
     ends.remove(Keys.ROOT);
@@ -160,7 +165,7 @@ final class Reroutes {
             link ->
                 Keys.entity(link).equals(id) == outgoing && ends.contains(plain(farEnd(link, id)));
         Set<String> unlinked = new LinkedHashSet<>();
-        List<ByteString> links = new ArrayList<>();
+        Set<ByteString> links = new LinkedHashSet<>();
         boolean allNamed = true;
         for (int i = 0; i < snapshots.size(); i++) {
           List<ByteString> here = snapshots.get(i).keySet().stream().filter(toNamed).toList();
@@ -173,7 +178,12 @@ final class Reroutes {
         }
         if (allNamed && !links.isEmpty() && noneExists(unlinked)) {
           links.stream()
-              .filter(Reroutes::isImported)
+              .filter(link -> !Keys.entity(link).equals(Keys.ROOT))
+              .filter(
+                  link ->
+                      links.size() == 1
+                          || recurs(link, links)
+                          || !tables(link, snapshots).isEmpty())
               .forEach((prop.inConflict() ? following : explained)::add);
         }
       }
@@ -196,19 +206,23 @@ final class Reroutes {
     Set<ByteString> found = new LinkedHashSet<>(Sets.intersection(differing, following));
     for (ByteString gone :
         Sets.difference(base.keySet(), Sets.union(source.keySet(), target.keySet()))) {
-      // A key that tells the link from the entity's others, as a table's does, moves with it.
-      Predicate<ByteString> sameKey =
-          link ->
-              isAlternative(link, gone, id)
-                  && Keys.link(link).getKey().equals(Keys.link(gone).getKey());
-      boolean keyed =
-          Stream.of(base, source, target)
-              .allMatch(side -> side.keySet().stream().filter(sameKey).count() == 1);
-      List<ByteString> added =
+      List<ByteString> others =
           differing.stream()
               .filter(link -> !base.containsKey(link) && isAlternative(link, gone, id))
-              .filter(link -> isImported(link) || (keyed && sameKey.test(link)))
               .toList();
+      Set<String> tables = tables(gone, List.of(base));
+      List<ByteString> added = new ArrayList<>();
+      for (ByteString link : others) {
+        Set<String> own = tables(link, List.of(source, target));
+        Map<ByteString, ByteString> otherSide = source.containsKey(link) ? target : source;
+        boolean succeeds =
+            own.isEmpty()
+                ? recurs(link, others.stream().filter(otherSide::containsKey).toList())
+                : tables.isEmpty() || !Collections.disjoint(own, tables);
+        if (succeeds) {
+          added.add(link);
+        }
+      }
       List<ByteString> ours = added.stream().filter(source::containsKey).toList();
       List<ByteString> theirs = added.stream().filter(target::containsKey).toList();
       if (!ours.isEmpty() && !theirs.isEmpty() && found.addAll(added)) {
@@ -305,9 +319,23 @@ final class Reroutes {
     }
   }
 
-  private static boolean isImported(ByteString link) {
+  /** The names of the tables that list the link in any of the snapshots. */
+  private static Set<String> tables(ByteString link, List<Map<ByteString, ByteString>> snapshots) {
+    return snapshots.stream()
+        .flatMap(links -> Origins.of(links.getOrDefault(link, ByteString.EMPTY)).stream())
+        .map(LinkOrigin::getTable)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether another of the links has its type and key. */
+  private static boolean recurs(ByteString link, Collection<ByteString> links) {
     var name = Keys.link(link);
-    return !name.getSource().equals(Keys.ROOT) && COUNTED.matcher(name.getKey()).matches();
+    return links.stream()
+        .filter(other -> !other.equals(link))
+        .map(Keys::link)
+        .anyMatch(
+            other ->
+                other.getType().equals(name.getType()) && other.getKey().equals(name.getKey()));
   }
 
   private static boolean isAlternative(ByteString link, ByteString other, String source) {

@@ -19,11 +19,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
+import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -195,13 +197,10 @@ final class ThreeWay {
       ByteString theirs = inTarget.get(i);
       Set<Fate> ends = verdicts.isEmpty() ? Set.of() : meetEnds(link.key(), verdicts, revived);
       ByteString before = unexplained.contains(link.key()) ? Bases.UNCLEAR_BYTES : link.before();
-      boolean taken =
-          fields.takes(
-              link.key(),
-              Arrays.asList(before, link.after(), theirs),
-              () -> conflicts.link(link, theirs));
+      var values = withMergedOrigins(before, link.after(), theirs);
+      boolean taken = fields.takes(link.key(), values, () -> conflicts.link(link, theirs));
       taken &= sides.sourceWins() || !reroutes.isDisputed(link.key());
-      ByteString value = taken && !ends.contains(Fate.KEPT) ? link.after() : theirs;
+      ByteString value = values.get(taken && !ends.contains(Fate.KEPT) ? 1 : 2);
       value = ends.stream().anyMatch(Fate::isGone) ? null : value;
       if (Objects.equals(value, theirs)) {
         edits.keep(link.key());
@@ -210,6 +209,20 @@ final class ThreeWay {
       }
     }
     revive(revived);
+  }
+
+  /** Where both sides have a link, its origins merge by themselves, and only props can conflict. */
+  private static List<@Nullable ByteString> withMergedOrigins(
+      @Nullable ByteString base, @Nullable ByteString ours, @Nullable ByteString theirs) {
+    if (ours == null || theirs == null) {
+      return Arrays.asList(base, ours, theirs);
+    }
+    ByteString known = Bases.UNCLEAR_BYTES.equals(base) ? null : base;
+    Set<LinkOrigin> origins = Origins.merged(known, ours, theirs);
+    return Arrays.asList(
+        known == null ? base : Origins.with(known, origins),
+        Origins.with(ours, origins),
+        Origins.with(theirs, origins));
   }
 
   /**

@@ -26,6 +26,9 @@ public final class Limits {
 
   public static final int PROPS_MAX = 50_000;
 
+  /** How many tables, or rows between the same junctions, may list one link. */
+  public static final int ORIGINS_MAX = 100;
+
   /** Records of up to so many bytes are within both limits, since a prop takes 9 at least. */
   public static final int PROPS_SAFE_BYTES = 9 * PROPS_MAX;
 
@@ -119,6 +122,15 @@ public final class Limits {
     checkName("link type", link.getType());
     checkName("link key", link.getKey());
     checkProps(link.getSource(), link.getPropsList());
+    if (link.getOriginsCount() > ORIGINS_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "a link has %s origins, and the limit is %s"
+              .formatted(link.getOriginsCount(), ORIGINS_MAX));
+    }
+    for (int i = 0; i < link.getOriginsCount(); i++) {
+      checkName("table name", link.getOrigins(i).getTable());
+      checkName("row id", link.getOrigins(i).getRow());
+    }
   }
 
   private static void checkContent(String id, ByteString content) {

@@ -184,8 +184,10 @@ public final class Messages {
       out.field(Link.TYPE_FIELD_NUMBER, array, type, typeEnd);
       out.field(Link.TARGET_FIELD_NUMBER, array, outgoing ? far : own, outgoing ? farEnd : part);
       out.field(Link.KEY_FIELD_NUMBER, array, key, record.keyEnd);
-      for (int prop = record.keyEnd; prop < propsEnd; ) {
-        prop = out.copyAs(Link.PROPS_FIELD_NUMBER, array, prop);
+      for (int field = record.keyEnd; field < propsEnd; ) {
+        boolean prop = Encoder.number(array, field) == LinkProps.PROPS_FIELD_NUMBER;
+        field =
+            out.copyAs(prop ? Link.PROPS_FIELD_NUMBER : Link.ORIGINS_FIELD_NUMBER, array, field);
       }
     }
     out.field(LinkPage.CURSOR_FIELD_NUMBER, cursor);

@@ -108,7 +108,8 @@ public final class Records {
 
   /** The value of both of a link's records. */
   public static ByteString linkValue(Link link) {
-    return linkValue(link.getPropsList());
+    ByteString props = linkValue(link.getPropsList());
+    return link.getOriginsCount() == 0 ? props : Origins.with(props, link.getOriginsList());
   }
 
   public static ByteString linkValue(List<Prop> props) {
@@ -131,6 +132,7 @@ public final class Records {
     Link.Builder link = Keys.link(version.getKey());
     if (!version.getValue().isEmpty()) {
       link.addAllProps(packedLinkProps(version.getValue()));
+      link.addAllOrigins(Origins.of(version.getValue()));
     }
     return link.build();
   }

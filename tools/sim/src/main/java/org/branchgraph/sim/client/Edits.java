@@ -64,6 +64,21 @@ public interface Edits {
     edit(Edit.newBuilder().setLink(link).build());
   }
 
+  /** Writes a link as an import of these tables would. */
+  default void importLink(
+      String source,
+      String type,
+      String target,
+      String key,
+      Map<String, ?> props,
+      String... tables) {
+    Link.Builder link = named(source, type, target, key).addAllProps(Props.of(props));
+    for (String table : tables) {
+      link.addOriginsBuilder().setTable(table);
+    }
+    edit(Edit.newBuilder().setLink(link).build());
+  }
+
   default void unlink(String source, String type, String target) {
     unlink(source, type, target, "k");
   }

@@ -78,6 +78,39 @@ class MergeReroutesTest {
   }
 
   @Test
+  void aLinkOfAnotherTableOrOfAUserIsNoOtherRoute() {
+    Site.play(
+        2,
+        site -> {
+          var merges = new Merges(site);
+          merges.draw("main", "root>a", "root>b", "root>c", "root>d");
+          site.branch("main").write(tx -> tx.importLink("a", "flows", "b", "0", Map.of(), "river"));
+          site.branch("main")
+              .fork("study")
+              .write(
+                  tx -> {
+                    tx.unlink("a", "flows", "b", "0");
+                    tx.importLink("a", "flows", "c", "0", Map.of(), "river");
+                  });
+          site.branch("main")
+              .write(
+                  tx -> {
+                    tx.unlink("a", "flows", "b", "0");
+                    if (site.world.seed() % 2 == 0) {
+                      tx.importLink("a", "flows", "d", "0", Map.of(), "canals");
+                    } else {
+                      tx.link("a", "flows", "d", "by hand", Map.of());
+                    }
+                  });
+
+          assertThat(merges.merge("study", "main").getConflictCount()).isZero();
+          assertThat(site.graph("main").arcsAt("a", false, "flows"))
+              .map(Arc::target)
+              .containsExactly("c", "d");
+        });
+  }
+
+  @Test
   void orderOfTheBasesDecidesNoRoute() {
     for (List<String> order : List.of(List.of("x", "y"), List.of("y", "x"))) {
       Site.play(
@@ -171,11 +204,20 @@ class MergeReroutesTest {
                 String source = upstream ? end : "a";
                 String target = upstream ? "a" : end;
                 if (ends.contains(end)) {
-                  tx.link(source, "flows", target, "0", Map.of());
+                  // An import leaves origins since release 0.4.0, whatever keys its table has.
+                  if (site.world.seed() % 3 == 0) {
+                    tx.link(source, "flows", target, "0", Map.of());
+                  } else {
+                    tx.importLink(source, "flows", target, keyTo(site, end), Map.of(), "to:far");
+                  }
                 } else {
-                  tx.unlink(source, "flows", target, "0");
+                  tx.unlink(source, "flows", target, keyTo(site, end));
                 }
               }
             });
+  }
+
+  private static String keyTo(Site site, String end) {
+    return site.world.seed() % 3 == 1 ? "channel " + end : "0";
   }
 }

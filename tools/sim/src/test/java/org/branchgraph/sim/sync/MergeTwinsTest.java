@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.sim.Seeds;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Collection, syncs and restores have no bearing on what a history merges to. */
 class MergeTwinsTest {
@@ -25,7 +24,6 @@ class MergeTwinsTest {
   }
 
   @Test
-  @ExpectedToFail("seed 20 meets a restored partner that cannot tell who removed an entity")
   void variedWithAPartner() {
     play(true, true);
   }

@@ -66,7 +66,9 @@ public final class Weights {
                 case PUT -> ofProps(edit.getPut().getPropsList());
                 case SET -> ofProps(edit.getSet().getPropsList());
                 case ADD -> ofProps(edit.getAdd().getPropsList());
-                case LINK -> ofProps(edit.getLink().getPropsList());
+                case LINK ->
+                    ofProps(edit.getLink().getPropsList())
+                        + PROP * (long) edit.getLink().getOriginsCount();
                 case UNLINK -> ofProps(edit.getUnlink().getPropsList());
                 case REQUIRE ->
                     PROP

@@ -20,6 +20,7 @@ import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.LinkProps;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
@@ -190,8 +191,12 @@ public final class ChunkFormat {
                       : Remains.hasContent(record)));
       case CONDEMNED -> texts == 0 && value.equals(Condemned.SWEPT);
       case MERGED -> !record.hasValue() || GlobalSnapshot.parseFrom(value).getCluster() != 0;
-      default ->
-          texts == 3 && Records.linkValue(LinkProps.parseFrom(value).getPropsList()).equals(value);
+      default -> {
+        LinkProps link = LinkProps.parseFrom(value);
+        yield texts == 3
+            && Origins.with(Records.linkValue(link.getPropsList()), link.getOriginsList())
+                .equals(value);
+      }
     };
   }
 
