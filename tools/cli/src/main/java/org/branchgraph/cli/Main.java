@@ -112,6 +112,7 @@ public final class Main {
                 .formatted(argument));
       }
     }
+    parsed.asCommandLineList().forEach(LocalPaths::refuseUrls);
     return new CommandLine.RunLast().execute(parsed);
   }
 
