@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.PrintWriter;
@@ -48,11 +49,11 @@ public final class Output {
   }
 
   static String toJson(Object document) {
+    var mapper = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    JsonNode tree = mapper.valueToTree(document);
+    StampTexts.addTo(tree);
     try {
-      return new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .writerWithDefaultPrettyPrinter()
-          .writeValueAsString(document);
+      return mapper.writerWithDefaultPrettyPrinter().writeValueAsString(tree);
     } catch (JsonProcessingException e) {
       throw new IllegalStateException("cannot write " + document.getClass() + " as JSON", e);
     }
