@@ -143,6 +143,11 @@ public final class ShardState {
     return application.children;
   }
 
+  /** Halts the node. A replica that skipped what its peers apply would differ from them. */
+  private static AssertionError ofLaterRelease() {
+    return new AssertionError("a log entry of a later release");
+  }
+
   private <M> void each(char kind, Parser<M> parser, Consumer<M> consumer) {
     store.forEachValue(keys.all(kind), value -> consumer.accept(Protos.parse(parser, value)));
   }
@@ -186,7 +191,7 @@ public final class ShardState {
         case DECISION -> decide(command.getDecision());
         case REFUSAL -> refuse(command.getRefusal());
         case UPKEEP -> upkeep(command.getUpkeep());
-        case KIND_NOT_SET -> throw new AssertionError("a log entry of a later release");
+        case KIND_NOT_SET -> throw ofLaterRelease();
       }
     }
 
@@ -319,7 +324,8 @@ public final class ShardState {
                         writes
                             .addTo(piece(stage.getLayer(), stage.getId(), stage.getStamp()))
                             .build()));
-        case CLOSE, KIND_NOT_SET -> {}
+        case CLOSE -> {}
+        case KIND_NOT_SET -> throw ofLaterRelease();
       }
     }
 
