@@ -69,8 +69,11 @@ public final class Attribution {
     Map<Integer, String> users = Tokens.usersByAuthor(catalog);
     Revisions.Builder named = revisions.toBuilder();
     for (Revision.Builder revision : named.getRevisionsBuilderList()) {
-      revision.setAuthor(users.getOrDefault(authorOf(revision.getStamp(), view), ""));
       revision.setFolded(revision.getStamp() < catalog.horizon());
+      // A folded one may show values that others wrote before the commit whose stamp it bears.
+      if (!revision.getFolded()) {
+        revision.setAuthor(users.getOrDefault(authorOf(revision.getStamp(), view), ""));
+      }
     }
     return named.build();
   }

@@ -52,7 +52,8 @@ public record ActivityService(Replicas replicas, Clock clock) {
 
   private static Authorships authors(Replica replica, Authorships request) {
     Journal journal = new Journal(replica.store, new MetaKeys(replica.id()));
-    long kept = replica.horizon().getJournal();
+    // Below the horizon of reads, pruning may have folded others' commits into this one.
+    long kept = Math.max(replica.horizon().getJournal(), replica.horizon().getReads());
     return replica.lane.offload(() -> authors(journal, kept, request)).await();
   }
 

@@ -95,6 +95,24 @@ class ActivityTest {
   }
 
   @Test
+  void historyNamesNoAuthorForWhatRetentionMayHaveFolded() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC.withRetention(60_000));
+          SimBranch main = cluster.client().branch("main");
+          Checks.create(main, "e", 1);
+          main.write(tx -> tx.link("root", "has", "e0"));
+          client(cluster, "ann").branch("main").write(tx -> tx.set("e0", Map.of("depth", 1L)));
+          client(cluster, "bo").branch("main").write(tx -> tx.set("e0", Map.of("depth", 2L)));
+          world.sleep(300_000);
+          cluster.client().collect(false);
+          client(cluster, "cy").branch("main").write(tx -> tx.set("e0", Map.of("depth", 3L)));
+          assertThat(history(cluster)).extracting(Revision::getAuthor).containsOnly("cy", "");
+        });
+  }
+
+  @Test
   void aBranchShowsItsOwnSizeRateAndLastWrite() {
     Seeds.run(
         5,
