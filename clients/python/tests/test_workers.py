@@ -98,6 +98,15 @@ def test_a_copy_of_the_database_has_the_senders_commits(db: Database, branch: Br
     assert copy._route.own_last == branch._route.own_last > 0
 
 
+def test_a_pickled_branch_has_its_own_last_stamp_and_no_other(branch: Branch) -> None:
+    add_one(branch)
+    alone = pickle.dumps(branch)
+    for fork in branch.fork_many([f"{branch.name}-{i}" for i in range(3)]):
+        add_one(fork)
+    assert pickle.dumps(branch) == alone
+    assert pickle.loads(alone)._route.own_last == branch._route.own_last > 0
+
+
 def test_a_program_may_join_all_threads_that_are_no_daemons(branch: Branch) -> None:
     branch.transaction().commit_async().result()
     ours = [thread for thread in threading.enumerate() if thread.name.startswith("branchgraph")]

@@ -47,6 +47,8 @@ class _Owner(Protocol):
 
     def _branch(self, info: pb.BranchInfo) -> "Branch": ...
 
+    def _pickled(self, keys: Iterable[tuple[int, int]]) -> tuple[Any, ...]: ...
+
 
 class Branch:
     """A branch of the graph. May be shared between threads, and passed to worker processes.
@@ -70,7 +72,9 @@ class Branch:
         self._nodes = route.nodes
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle, (self._database, self._info.SerializeToString())
+        # Not the whole database: each task would carry the stamps of all the sender's branches.
+        connect, arguments = self._database._pickled([(self._info.id, self._info.generation)])
+        return _unpickle, (connect, arguments, self._info.SerializeToString())
 
     def __repr__(self) -> str:
         return f"Branch({self.name!r})"
@@ -321,5 +325,5 @@ def _iso_time(when: datetime) -> str:
         raise _values.refusal("the time", when, "a valid date and time") from None
 
 
-def _unpickle(database: _Owner, info: bytes) -> Branch:
-    return database._branch(pb.BranchInfo.FromString(info))
+def _unpickle(connect: Callable[..., _Owner], arguments: tuple[Any, ...], info: bytes) -> Branch:
+    return connect(*arguments)._branch(pb.BranchInfo.FromString(info))

@@ -49,8 +49,7 @@ class Database:
         self._finalizer = weakref.finalize(self, self._nodes.close)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        own_lasts = {key: route.own_last for key, route in self._routes.copy().items()}
-        return _unpickle, (self._nodes.config, {key: at for key, at in own_lasts.items() if at})
+        return self._pickled(self._routes.copy())
 
     def __enter__(self) -> "Database":
         return self
@@ -154,6 +153,11 @@ class Database:
         The error's message names the change.
         """
         return _changes.named(self._nodes, change).resolve()
+
+    def _pickled(self, keys: Iterable[tuple[int, int]]) -> tuple[Any, ...]:
+        """As `__reduce__`, with the last stamps of these branches alone."""
+        own_lasts = {key: self._route(key).own_last for key in keys}
+        return _unpickle, (self._nodes.config, {key: at for key, at in own_lasts.items() if at})
 
     def _branch(self, info: pb.BranchInfo) -> Branch:
         route = self._route((info.id, info.generation))
