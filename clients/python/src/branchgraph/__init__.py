@@ -36,6 +36,8 @@ from branchgraph._errors import (
 from branchgraph._transaction import Transaction
 from branchgraph._values import Entity, Link, Value
 
+__version__ = "0.4.0"
+
 __all__ = [
     "AlreadyExists",
     "Branch",

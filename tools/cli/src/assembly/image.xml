@@ -9,7 +9,7 @@
       <outputDirectory/>
     </fileSet>
     <fileSet>
-      <directory>..</directory>
+      <directory>../..</directory>
       <outputDirectory/>
       <includes>
         <include>LICENSE</include>
