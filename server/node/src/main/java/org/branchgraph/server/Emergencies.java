@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import java.io.IOException;
 import org.branchgraph.raft.DamagedLogException;
 import org.branchgraph.raft.RaftReplication;
-import org.branchgraph.storage.RocksStore;
+import org.branchgraph.storage.Damage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ final class Emergencies implements RaftReplication.Alarms {
 
   static boolean isDamage(Throwable error) {
     return Throwables.getCausalChain(error).stream()
-        .anyMatch(cause -> cause instanceof DamagedLogException || RocksStore.isCorruption(cause));
+        .anyMatch(cause -> cause instanceof DamagedLogException || Damage.is(cause));
   }
 
   @Override
@@ -62,7 +62,7 @@ final class Emergencies implements RaftReplication.Alarms {
 
   @Override
   public void failed(Throwable cause) {
-    if (Throwables.getCausalChain(cause).stream().anyMatch(RocksStore::isCorruption)) {
+    if (Throwables.getCausalChain(cause).stream().anyMatch(Damage::is)) {
       storeDamaged(String.valueOf(Throwables.getRootCause(cause).getMessage()));
     } else if (isDamage(cause)) {
       outdated(Throwables.getRootCause(cause).toString());

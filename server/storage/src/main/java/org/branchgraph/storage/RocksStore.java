@@ -150,8 +150,8 @@ public final class RocksStore implements Store, AutoCloseable {
       try {
         records.requireTables(Interval.ALL);
         new RecordMigration(db, graph, records, tuning.tableBytes()).run();
-      } catch (IOError e) {
-        partlyOpen = toRepair && isCorruption(Throwables.getRootCause(e));
+      } catch (IOError | InternalError e) {
+        partlyOpen = toRepair && Damage.is(Throwables.getRootCause(e));
         if (!partlyOpen) {
           throw e;
         }
@@ -186,14 +186,6 @@ public final class RocksStore implements Store, AutoCloseable {
     String[] names =
         dir.toFile().list((unused, name) -> name.endsWith(".sst") || name.endsWith(".blob"));
     return names != null && names.length > 0;
-  }
-
-  /** Whether the error says that stored bytes are wrong, as opposed to the disk being unusable. */
-  public static boolean isCorruption(Throwable error) {
-    return error instanceof DamagedTableException
-        || (error instanceof RocksDBException e
-            && e.getStatus() != null
-            && e.getStatus().getCode() == Status.Code.Corruption);
   }
 
   @Override
@@ -394,7 +386,7 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       reading.run();
       return true;
-    } catch (IOError e) {
+    } catch (IOError | InternalError e) {
       return false;
     }
   }

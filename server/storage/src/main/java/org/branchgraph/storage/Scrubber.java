@@ -53,7 +53,7 @@ public final class Scrubber {
         from = readContent(from);
       }
       return "";
-    } catch (IOError e) {
+    } catch (IOError | InternalError e) {
       return String.valueOf(Throwables.getRootCause(e).getMessage());
     }
   }

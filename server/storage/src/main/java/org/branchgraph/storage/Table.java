@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import java.nio.channels.ClosedChannelException;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -47,6 +48,7 @@ final class Table extends Shared {
   private static final int FILTER_LINE_BITS = (FILTER_LINE_BYTES - Long.BYTES) * Byte.SIZE;
   private static final long ODD = 0x9E3779B97F4A7C15L;
   private static final long LOOK_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
+  private static final int VERIFY_STEP_BYTES = 1 << 16;
   private static final int GUESSES_MAX = 8;
   private static final int FIRST = 0;
   private static final int LAST = 8;
@@ -92,7 +94,7 @@ final class Table extends Shared {
       // They only steer searches, so damage to them need not keep the store from opening.
       lowestPrefix = mapping.get(WORD, indexAt + FIRST);
       highestPrefix = mapping.get(WORD, footer - INDEX_LINE_BYTES + LAST);
-    } catch (IOException | IOError e) {
+    } catch (IOException | IOError | InternalError e) {
       free();
       throw e;
     }
@@ -234,8 +236,11 @@ final class Table extends Shared {
           throw damage(at);
         }
       }
-    } catch (IOException e) {
+    } catch (ClosedChannelException e) {
       throw new IOError(e);
+    } catch (IOException e) {
+      // A bad sector mostly gives an error, and not wrong bytes.
+      throw new IOError(new DamagedTableException(path, e.getMessage() + " at offset " + at));
     }
     return into.array();
   }
@@ -248,6 +253,10 @@ final class Table extends Shared {
   void verify() {
     if (path.toFile().length() != bytes) {
       throw new IOError(new DamagedTableException(path, "missing bytes"));
+    }
+    // Read first, since a fault under the mapping would be thrown at some later point.
+    for (long at = filterAt; at < bytes; at += VERIFY_STEP_BYTES) {
+      read(at, (int) Math.min(VERIFY_STEP_BYTES, bytes - at), 0, true);
     }
     line(bytes - FOOTER_BYTES, FOOTER_BYTES, true);
     for (long at = filterAt; at < indexAt; at += FILTER_LINE_BYTES) {

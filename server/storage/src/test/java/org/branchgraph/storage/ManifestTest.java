@@ -44,7 +44,7 @@ class ManifestTest {
     String[] files = dir.toFile().list();
 
     for (int start = 0; start < 2; start++) {
-      assertThatThrownBy(() -> open().close()).cause().matches(RocksStore::isCorruption);
+      assertThatThrownBy(() -> open().close()).cause().matches(Damage::is);
     }
 
     assertThat(dir.toFile().list()).containsExactlyInAnyOrder(files);

@@ -105,7 +105,7 @@ class OldStoreTest {
   }
 
   private void assertOnlyFirstIsSalvaged(Path other) {
-    assertThatThrownBy(this::open).cause().matches(RocksStore::isCorruption);
+    assertThatThrownBy(this::open).cause().matches(Damage::is);
     try (RocksStore store = RocksStore.openToRepair(dir, 16 << 20, 2, 100);
         RocksStore rebuilt = RocksStore.open(other, 16 << 20, 2, 100)) {
       assertThat(store.areTablesWhole()).isFalse();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import java.io.IOError;
 import java.io.IOException;
@@ -208,13 +209,33 @@ class RecordsTest {
             try {
               assertThat(store.get(Column.GRAPH, entry.getKey())).isEqualTo(entry.getValue());
             } catch (IOError e) {
-              assertThat(e.getCause()).matches(RocksStore::isCorruption);
+              assertThat(e.getCause()).matches(Damage::is);
             }
           }
           flip(file, at, bit);
         }
         assertThat(unnoticed).as("in the padding").isLessThan(Table.FILTER_LINE_BYTES);
       }
+    }
+  }
+
+  @Test
+  void aFaultUnderTheMappingIsDamage() throws IOException {
+    try (RocksStore store = open(16 << 20)) {
+      fill(store, 150);
+      // Pages past the end of a file fault as those of a bad sector do.
+      try (RandomAccessFile file = new RandomAccessFile(tables().getFirst().toFile(), "rw")) {
+        file.setLength(0);
+      }
+      assertThatThrownBy(
+              () -> {
+                try {
+                  store.get(Column.GRAPH, model.firstKey());
+                } finally {
+                  Thread.sleep(1); // By now the JVM has thrown it.
+                }
+              })
+          .matches(error -> Throwables.getCausalChain(error).stream().anyMatch(Damage::is));
     }
   }
 
@@ -230,7 +251,7 @@ class RecordsTest {
     if (length >= 0) {
       Files.write(table, Arrays.copyOf(bytes, length));
     }
-    assertThatThrownBy(() -> open(16 << 20)).cause().matches(RocksStore::isCorruption);
+    assertThatThrownBy(() -> open(16 << 20)).cause().matches(Damage::is);
   }
 
   @Test

@@ -253,7 +253,7 @@ class RocksStoreTest {
       List<Path> tables = files.filter(file -> file.toString().endsWith(".sst")).sorted().toList();
       Files.delete(tables.get(tables.size() / 2));
     }
-    assertThatThrownBy(this::open).cause().matches(RocksStore::isCorruption);
+    assertThatThrownBy(this::open).cause().matches(Damage::is);
   }
 
   @Test
@@ -277,7 +277,7 @@ class RocksStoreTest {
               })
           .isInstanceOf(IOError.class)
           .cause()
-          .matches(RocksStore::isCorruption);
+          .matches(Damage::is);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import java.nio.ByteBuffer;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -48,7 +49,18 @@ final class Scratch implements AutoCloseable {
   }
 
   Longs longs(long count) {
-    return new Longs(map(file(), count * Long.BYTES));
+    long bytes = count * Long.BYTES;
+    FileChannel file = file();
+    // A sparse file would find the disk full under the mapping, where that is no IOException.
+    ByteBuffer zeros = ByteBuffer.allocate(1 << 16);
+    try {
+      while (file.position() < bytes) {
+        file.write(zeros.clear());
+      }
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+    return new Longs(map(file, bytes));
   }
 
   static UncheckedIOException unwritable(IOException e) {

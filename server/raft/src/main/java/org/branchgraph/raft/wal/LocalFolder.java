@@ -1,5 +1,7 @@
 package org.branchgraph.raft.wal;
 
+import org.branchgraph.raft.DamagedLogException;
+import java.nio.channels.ClosedChannelException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,7 +32,14 @@ public record LocalFolder(Path path, @Nullable Path tally, boolean isOnlyCopy) i
 
     @Override
     public ByteBuffer read(long offset, int length) throws IOException {
-      return Disk.read(channel, offset, length);
+      try {
+        return Disk.read(channel, offset, length);
+      } catch (ClosedChannelException e) {
+        throw e;
+      } catch (IOException e) {
+        // A bad sector mostly gives an error, and not wrong bytes.
+        throw new DamagedLogException("the log cannot be read: " + e.getMessage());
+      }
     }
 
     @Override
