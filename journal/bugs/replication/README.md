@@ -2,9 +2,11 @@
 
 | Entry | Bug |
 | --- | --- |
+| [failed-dial-taken-for-cut](failed-dial-taken-for-cut.md) | One lost packet passed for a cut, and another program could take dials |
 | [full-accept-queue](full-accept-queue.md) | A full accept queue passed for a partition |
 | [one-broken-link](one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
 | [restart-deadlock](restart-deadlock.md) | A node that restarted could hang before it served |
 | [resumed-shard-goes-unheard](resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |
 | [skipped-split](skipped-split.md) | A parent's snapshot erased the second copy of its child |
 | [split-just-before-a-cut](split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
+| [unknown-upkeep-skipped](unknown-upkeep-skipped.md) | A replica skipped an admin command that it did not know |

@@ -19,6 +19,9 @@ final class Dial implements TlsSocket.User {
   /** Shorter than the kernel's first retry, so that a healed partition is crossed within it. */
   private static final int CONNECT_MILLIS_MAX = 800;
 
+  /** A first try ends sooner and counts for nothing, so that one lost packet is no cut. */
+  private static final int FIRST_TRY_MILLIS = 250;
+
   interface Opener {
     TlsSocket open(Dial dial) throws IOException;
   }
@@ -33,6 +36,8 @@ final class Dial implements TlsSocket.User {
   /** Present while this goes ahead of the others to its peer. */
   private @Nullable Approach approach;
 
+  private boolean secondTry;
+  private boolean abandoningFirstTry;
   private boolean connected;
   private boolean introduced;
   private boolean givenUp;
@@ -51,6 +56,10 @@ final class Dial implements TlsSocket.User {
   void connect() {
     try {
       opener.open(this).attach(loop);
+    } catch (Sockets.NoneLeftException e) {
+      // This node's own shortage says nothing about the way to the peer.
+      giveUp();
+      closed();
     } catch (IOException e) {
       closed();
     }
@@ -89,7 +98,19 @@ final class Dial implements TlsSocket.User {
   @Override
   public void attached(TlsSocket dialled) {
     socket = dialled;
-    allow(CONNECT_MILLIS_MAX, dialled::close);
+    if (secondTry) {
+      allow(CONNECT_MILLIS_MAX, dialled::close);
+    } else {
+      allow(FIRST_TRY_MILLIS, this::tryAgain);
+    }
+  }
+
+  private void tryAgain() {
+    abandoningFirstTry = true;
+    socket().close();
+    abandoningFirstTry = false;
+    secondTry = true;
+    connect();
   }
 
   @Override
@@ -130,6 +151,9 @@ final class Dial implements TlsSocket.User {
   @Override
   public void closed() {
     cancelTimeout();
+    if (abandoningFirstTry) {
+      return;
+    }
     if (!givenUp) {
       noteReach(connected || (approach != null && approach.isHeard()));
       giveUp();

@@ -1,5 +1,8 @@
 package org.branchgraph.transport;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.LinuxSocket;
 import io.netty.channel.unix.Socket;
@@ -23,6 +26,8 @@ final class Sockets {
   private static final int LISTENERS = 16;
 
   // Linux's numbers for the options that Netty sets only on its own channels.
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_ATTACH_REUSEPORT_CBPF = 51;
   private static final int IPPROTO_IP = 0;
   private static final int IP_BIND_ADDRESS_NO_PORT = 24;
   private static final int IPPROTO_TCP = 6;
@@ -30,8 +35,20 @@ final class Sockets {
   private static final int TCP_KEEPINTVL = 5;
   private static final int TCP_USER_TIMEOUT = 18;
 
+  private static final int BPF_LOAD_WORD = 0x20;
+  private static final int BPF_MODULO = 0x94;
+  private static final int BPF_RETURN_RESULT = 0x16;
+  private static final int SKF_AD_RANDOM = -0x1000 + 56;
+
   private interface Setup {
     void apply(Socket socket) throws IOException;
+  }
+
+  /** The process or the machine has no descriptor or memory for another socket. */
+  static final class NoneLeftException extends IOException {
+    NoneLeftException(ChannelException cause) {
+      super(cause.getMessage(), cause);
+    }
   }
 
   private Sockets() {}
@@ -43,11 +60,35 @@ final class Sockets {
       while (listeners.size() < LISTENERS) {
         listeners.add(listener(address, listeners.isEmpty()));
       }
+      keepDialsAmongOurs(listeners.getFirst());
       return listeners;
     } catch (IOException e) {
       listeners.forEach(Sockets::close);
       throw e;
     }
+  }
+
+  /**
+   * Any program of the same user may join a shared port, and would get a part of the dials. This
+   * classic BPF program has the kernel draw one of the first sockets instead, which are ours.
+   */
+  private static void keepDialsAmongOurs(Socket listener) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment program =
+          arena.allocateFrom(
+              JAVA_LONG,
+              instruction(BPF_LOAD_WORD, SKF_AD_RANDOM),
+              instruction(BPF_MODULO, LISTENERS),
+              instruction(BPF_RETURN_RESULT, 0));
+      MemorySegment header =
+          arena.allocateFrom(JAVA_LONG, program.byteSize() / Long.BYTES, program.address());
+      listener.setRawOpt(SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, header.asByteBuffer());
+    }
+  }
+
+  /** A {@code struct sock_filter} without jumps. */
+  private static long instruction(int code, int operand) {
+    return code | (long) operand << Integer.SIZE;
   }
 
   private static Socket listener(InetSocketAddress address, boolean first) throws IOException {
@@ -101,7 +142,7 @@ final class Sockets {
     try {
       socket = LinuxSocket.newSocketStream();
     } catch (ChannelException e) {
-      throw new IOException(e.getMessage(), e);
+      throw new NoneLeftException(e);
     }
     try {
       socket.setTcpNoDelay(true);
