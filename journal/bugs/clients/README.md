@@ -22,6 +22,7 @@
 | [kept-reads-outlive-revival](kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
 | [naive-pandas-timestamp](naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [new-client-waits-for-frozen-node](new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
+| [pickled-branch-grows](pickled-branch-grows.md) | Handing N scenarios to workers cost N squared |
 | [resolve-after-close](resolve-after-close.md) | `resolve()` could not answer once the database was closed |
 | [run-counts-computing-as-waiting](run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
 | [run-does-not-repeat-outrun-read](run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |

@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [author-of-a-folded-revision](author-of-a-folded-revision.md) | `history` named an author who had not written the value |
 | [control-characters-printed-raw](control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
 | [digest-uses-first-tag](digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
 | [half-closed-probe-unanswered](half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
@@ -16,8 +17,10 @@
 | [notes-dir-under-up](notes-dir-under-up.md) | `up` could not put the notes on another volume |
 | [probe-fails-on-a-slow-machine](probe-fails-on-a-slow-machine.md) | `probe reservoir` failed on a slow machine |
 | [put-of-empty-content](put-of-empty-content.md) | A put of empty content kept the old |
+| [stamps-rounded-in-json](stamps-rounded-in-json.md) | Readers of JSON rounded stamps, and then missed the write |
 | [tag-taken-for-the-id](tag-taken-for-the-id.md) | A field such as `gnis:id` replaced the id |
 | [time-of-a-revision](time-of-a-revision.md) | A read at the time of a revision missed it |
 | [torture-disk-faults-alone](torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
 | [up-options-and-stopping](up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
+| [url-becomes-local-folder](url-becomes-local-folder.md) | A backup to a URL wrote a local folder |
 | [usage-errors-exit-with-1](usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |

@@ -1,6 +1,5 @@
 package org.branchgraph.storage;
 
-import java.nio.channels.ClosedChannelException;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -11,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

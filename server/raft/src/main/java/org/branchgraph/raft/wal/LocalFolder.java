@@ -1,13 +1,12 @@
 package org.branchgraph.raft.wal;
 
-import org.branchgraph.raft.DamagedLogException;
-import java.nio.channels.ClosedChannelException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.branchgraph.raft.DamagedLogException;
 import org.jspecify.annotations.Nullable;
 
 /**
