@@ -17,9 +17,13 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.server.front.TlsIdentity;
 import org.branchgraph.transport.Certificates;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster's secrets, all readable by their owner only.
@@ -27,12 +31,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * authority/    signs the hosts' certificates, and is needed by no node
  * authority-*   the next or the former one, while it is being replaced
- * hosts/NAME/   what the nodes of one host need; the first host's also has the first token
+ * hosts/NAME/   what the nodes of one host need; the first host's also has the first token's hash
  * client.json   what an admin's client needs
  * </pre>
  */
 public final class Credentials {
-  private static final String TOKEN = "admin.token";
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+  private static final String TOKEN_HASH = "admin.sha256";
+
+  /** Releases up to 0.3.2 gave the first host the token itself. */
+  private static final String SECRET_TOKEN = "admin.token";
+
   private static final int TOKEN_BYTES = 32;
   private static final Gson JSON =
       new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
@@ -60,6 +69,7 @@ public final class Credentials {
     List<Path> issued = new ArrayList<>();
     for (Address node : nodes) {
       Path folder = folderOf(dir, node);
+      hashSecretToken(folder);
       if (!Files.exists(folder.resolve(Certificates.NODE))) {
         equip(folder, authorities);
         issued.add(folder);
@@ -105,14 +115,42 @@ public final class Credentials {
     replaceSecret(host.resolve(Certificates.AUTHORITY), authorities.trusted().strip());
   }
 
-  static String adminToken(Path hostFolder) throws IOException {
-    Path file = hostFolder.resolve(TOKEN);
-    if (!Files.exists(file)) {
-      throw new IOException(
-          "the first seed founds the cluster, and needs %s, which `certs` gave to the first host"
-              .formatted(file));
+  static String adminTokenHash(Path hostFolder) throws IOException {
+    Path hash = hostFolder.resolve(TOKEN_HASH);
+    Path secret = hostFolder.resolve(SECRET_TOKEN);
+    if (Files.exists(hash)) {
+      return Files.readString(hash).strip();
+    } else if (Files.exists(secret)) {
+      return Tokens.hash(Files.readString(secret).strip());
     }
-    return Files.readString(file).strip();
+    throw new IOException(
+        "the first seed founds the cluster, and needs %s, which `certs` gave to the first host"
+            .formatted(hash));
+  }
+
+  private static void hashSecretToken(Path hostFolder) throws IOException {
+    if (Files.exists(hostFolder.resolve(SECRET_TOKEN))) {
+      replaceSecret(hostFolder.resolve(TOKEN_HASH), adminTokenHash(hostFolder));
+      Disk.syncFolder(hostFolder);
+      Files.delete(hostFolder.resolve(SECRET_TOKEN));
+    }
+  }
+
+  /** A node only reads its credentials, so it leaves the deletion to the operator. */
+  static void warnOfSecretToken(Path hostFolder) {
+    Path secret = hostFolder.resolve(SECRET_TOKEN);
+    if (Files.exists(secret)) {
+      LOG.warn(
+          "{} holds an admin's token. Delete it once the node runs without --founders", secret);
+    }
+  }
+
+  /**
+   * What shows a node that the caller can read its key. The label keeps it apart from the file's
+   * checksum, which tools record freely.
+   */
+  public static String nodeToken(Path keyFile) throws IOException {
+    return Tokens.NODE_PREFIX + Tokens.hash("node-token\n" + Files.readString(keyFile));
   }
 
   static TlsIdentity identity(Path hostFolder) {
@@ -129,7 +167,9 @@ public final class Credentials {
     byte[] secret = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(secret);
     String token = BaseEncoding.base16().lowerCase().encode(secret);
-    writeSecret(Files.createDirectories(folderOf(dir, nodes.getFirst())).resolve(TOKEN), token);
+    writeSecret(
+        Files.createDirectories(folderOf(dir, nodes.getFirst())).resolve(TOKEN_HASH),
+        Tokens.hash(token));
 
     String ca =
         nodes.getFirst().isLoopback()

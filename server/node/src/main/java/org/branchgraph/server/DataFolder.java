@@ -29,7 +29,6 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.branchgraph.raft.DamagedLogException;
 import org.branchgraph.raft.wal.Disk;
-import org.branchgraph.raft.wal.FileSeal;
 import org.branchgraph.storage.RocksStore;
 
 /**
@@ -101,7 +100,6 @@ final class DataFolder implements AutoCloseable {
     try {
       folder.acquire();
       String format = folder.checkedFormat(address);
-      FileSeal.inspect(folder.log());
       if (!format.equals(FORMAT)) {
         // From format 3 on, an upgrade moves no data.
         if (format.compareTo("3") < 0 && RocksStore.holdsData(folder.store())) {

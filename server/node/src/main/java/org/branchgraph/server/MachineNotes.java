@@ -35,10 +35,23 @@ final class MachineNotes {
   /** The file that counts the batches of the folder's log; null if it cannot be had. */
   @Nullable Path tallyOf(DataFolder folder) throws IOException {
     Path tally = pathOf("tally", folder.log().toRealPath() + folder.dataId());
-    return (Files.isWritable(tally) && Files.size(tally) == Long.BYTES)
+    return (Files.isWritable(tally) && Files.size(tally) >= Long.BYTES)
             || write(tally, new byte[Long.BYTES])
         ? tally
         : null;
+  }
+
+  /**
+   * The file that counts them in memory. All folders that this node runs on share it, so that it
+   * vouches only for the last.
+   */
+  Path tallyIn(Path memoryDir) throws IOException {
+    if (!Files.isWritable(memoryDir) || !Files.getFileStore(memoryDir).type().equals("tmpfs")) {
+      throw new IOException(
+          memoryDir + " is no writable folder in memory; give --memory-dir one on a tmpfs");
+    }
+    Path name = pathOf("branchgraph-tally", dir.toAbsolutePath().normalize().toString());
+    return memoryDir.resolve(name.getFileName());
   }
 
   /** False once a node with this address and certificate has been in a cluster. */

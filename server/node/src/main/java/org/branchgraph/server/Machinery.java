@@ -2,7 +2,6 @@ package org.branchgraph.server;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -14,13 +13,13 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.raft.Wires;
 import org.branchgraph.raft.wal.LocalFolder;
+import org.branchgraph.raft.wal.Tallies;
 import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Certificates;
 import org.branchgraph.transport.Descriptors;
 import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
-import org.jspecify.annotations.Nullable;
 
 /** The threads, sockets and files that one node runs on. */
 record Machinery(
@@ -37,7 +36,7 @@ record Machinery(
       Address address,
       Certificates certificates,
       DataFolder folder,
-      @Nullable Path tally,
+      Tallies tallies,
       int laneCount,
       long storeBytes,
       RaftReplication.Alarms alarms)
@@ -59,7 +58,7 @@ record Machinery(
             transport.network(Traffic.BULK));
     var replication =
         new RaftReplication(
-            new LocalFolder(folder.log(), tally, folder.holdsOnlyCopy()), wires, store, alarms);
+            new LocalFolder(folder.log(), tallies, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(
         transport, store, new SetAsideFolders(folder, store), replication, lanes, heap);
   }

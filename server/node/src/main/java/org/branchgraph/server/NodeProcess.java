@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Node;
+import org.branchgraph.raft.wal.Tallies;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.front.TlsIdentity;
@@ -47,6 +49,7 @@ public final class NodeProcess {
     // Its sampling takes stack traces, and its wrappers slow every call on a buffer.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Certificates certificates = Certificates.load(settings.credentials());
+    Credentials.warnOfSecretToken(settings.credentials());
     DataFolder folder =
         DataFolder.open(
             settings.dir(), settings.address().forPeers(), old -> requireUpgradable(old, settings));
@@ -119,7 +122,10 @@ public final class NodeProcess {
             address,
             certificates,
             folder,
-            notes.tallyOf(folder),
+            new Tallies(
+                notes.tallyIn(settings.memoryDir()),
+                notes.tallyOf(folder),
+                settings.trustsDiskAfterBoot()),
             settings.lanes(),
             settings.storeBytes(),
             emergencies);
@@ -159,7 +165,8 @@ public final class NodeProcess {
         settings.seeds().stream().map(Address::forPeers).toList(),
         founders,
         settings.rules(),
-        founds ? Credentials.adminToken(settings.credentials()) : "",
+        founds ? Credentials.adminTokenHash(settings.credentials()) : "",
+        Tokens.hash(Credentials.nodeToken(settings.credentials().resolve(Certificates.NODE_KEY))),
         memory.heapCacheBytes(),
         settings.inheritedBytes());
   }

@@ -22,11 +22,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.branchgraph.api.CallHeaders;
+import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.Policy;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.raft.RaftReplication;
+import org.branchgraph.raft.wal.Tallies;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.transport.Certificates;
@@ -100,7 +102,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     DataFolder folder = DataFolder.open(dir.resolve(name), address.forPeers());
     parts.register(folder::close);
     Machinery machinery =
-        Machinery.open(address, certificates, folder, null, LANES, STORE_BYTES, this);
+        Machinery.open(address, certificates, folder, Tallies.NONE, LANES, STORE_BYTES, this);
     var settings =
         new NodeSettings(
             name,
@@ -110,7 +112,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             List.of(seed),
             NODES,
             RULES,
-            token,
+            Tokens.hash(token),
+            "",
             CACHE_BYTES,
             CACHE_BYTES);
     Node node = machinery.newNode(settings);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * How to run a node process.
  *
  * @param notesDir for what the node notes outside the volume of its folder
+ * @param memoryDir for what must outlast the process, but not a boot
+ * @param trustsDiskAfterBoot see {@link org.branchgraph.raft.wal.Tallies}
  * @param credentials this host's folder of {@link Credentials}
  * @param founders how many nodes a new cluster starts with; 0 only ever joins one
  * @param rules count only when the cluster is founded
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public record ServerSettings(
     Path dir,
     Path notesDir,
+    Path memoryDir,
+    boolean trustsDiskAfterBoot,
     Path credentials,
     Address address,
     List<Address> seeds,

@@ -14,6 +14,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
+import org.branchgraph.core.access.Tokens;
 import org.branchgraph.server.Authorities.Step;
 import org.branchgraph.transport.Certificates;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +42,33 @@ class CredentialsTest {
   @BeforeEach
   void issue() throws IOException {
     host = Credentials.issue(dir, List.of(Address.parse("192.0.2.1"))).getFirst();
+  }
+
+  @Test
+  void noHostHoldsTheAdminsToken() throws IOException {
+    String token = adminToken();
+
+    assertThat(Credentials.adminTokenHash(host)).isEqualTo(Tokens.hash(token));
+    assertThat(host.toFile().listFiles())
+        .allSatisfy(file -> assertThat(file).content().doesNotContain(token));
+  }
+
+  @Test
+  void theTokenThatAnEarlierReleaseGaveAHostIsReplacedByItsHash() throws IOException {
+    String hash = Credentials.adminTokenHash(host);
+    Files.delete(host.resolve("admin.sha256"));
+    Path secret = Files.writeString(host.resolve("admin.token"), adminToken() + "\n");
+    assertThat(Credentials.adminTokenHash(host)).isEqualTo(hash);
+
+    Credentials.issue(dir, List.of(Address.parse("192.0.2.1")));
+
+    assertThat(secret).doesNotExist();
+    assertThat(Credentials.adminTokenHash(host)).isEqualTo(hash);
+  }
+
+  private String adminToken() throws IOException {
+    String client = Files.readString(dir.resolve("client.json"));
+    return JsonParser.parseString(client).getAsJsonObject().get("token").getAsString();
   }
 
   @Test

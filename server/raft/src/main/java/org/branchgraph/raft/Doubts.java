@@ -1,53 +1,54 @@
 package org.branchgraph.raft;
 
-import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The groups whose logs may be old, since the folder's seal was found broken. Thread-safe. */
+/**
+ * Which of a node's members wait for every voter, since the folder's seal was broken at the start,
+ * and which voters an operator has given up. Thread-safe.
+ *
+ * <p>The operator's word is not stored. It gives up what the lost node held at that time. Stored,
+ * it could come back with a snapshot after that node had returned and taken further commits.
+ */
 final class Doubts {
-  private static final Logger LOG = LoggerFactory.getLogger(Doubts.class);
+  private final Set<Integer> groups = ConcurrentHashMap.newKeySet();
+  private final Set<String> lostNodes = ConcurrentHashMap.newKeySet();
 
-  private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
+  /** An old folder may have forgotten even that it had a member, so each that opens is doubted. */
+  private volatile boolean coversNewMembers;
 
-  private volatile boolean certain;
-
-  void raise(Set<Integer> groups, boolean writesAreLost) {
-    certain = writesAreLost;
-    LOG.warn(
-        "Each replica waits for enough peers to rule out that this folder is old. If they are gone"
-            + " for good and the folder is current, delete data/log/seal-* and start again");
-    doubted.addAll(groups);
+  void raise() {
+    coversNewMembers = true;
   }
 
-  void add(int group) {
-    doubted.add(group);
+  void noteOpened(int group) {
+    if (coversNewMembers) {
+      groups.add(group);
+    }
   }
 
-  /** Whether the folder is known to be old, and not just suspected. */
-  boolean areCertain() {
-    return certain;
+  /** A current catalog expects no other member here, so any later one has no past. */
+  void noteAllOpen() {
+    coversNewMembers = false;
   }
 
   boolean include(int group) {
-    return doubted.contains(group);
-  }
-
-  boolean includeAny(Set<Integer> groups) {
-    return !Collections.disjoint(doubted, groups);
-  }
-
-  boolean isEmpty() {
-    return doubted.isEmpty();
+    return groups.contains(group);
   }
 
   void clear(int group) {
-    doubted.remove(group);
+    groups.remove(group);
   }
 
-  void clearAllBut(Set<Integer> groups) {
-    doubted.retainAll(groups);
+  boolean areOver() {
+    return !coversNewMembers && groups.isEmpty();
+  }
+
+  void declareLost(String node) {
+    lostNodes.add(node);
+  }
+
+  boolean isLost(String node) {
+    return lostNodes.contains(node);
   }
 }

@@ -118,10 +118,6 @@ final class Driver {
     }
   }
 
-  boolean reaches(String node) {
-    return wires.pulse().reaches(node);
-  }
-
   /** Any thread may call. */
   void execute(Runnable task) {
     lane.execute(host.alarm().guard(task));

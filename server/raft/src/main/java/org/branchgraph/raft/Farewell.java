@@ -40,9 +40,13 @@ final class Farewell {
     return over;
   }
 
-  /** The voter has found nothing wrong with a greeting, or is gone. */
-  void hear(Member voter) {
-    if (silent.remove(voter) && silent.isEmpty()) {
+  /**
+   * An answer shows that the voter has forgotten nothing that this member saw it write. That the
+   * voter is gone shows nothing, so it will do only for a member that is in step.
+   */
+  void hear(Member voter, Envelope envelope) {
+    boolean settles = envelope.hasAnswer() || (envelope.hasAbsent() && inStep);
+    if (settles && silent.remove(voter) && silent.isEmpty()) {
       over.complete(List.of());
     }
   }

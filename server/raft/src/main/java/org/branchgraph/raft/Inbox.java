@@ -13,11 +13,7 @@ import org.branchgraph.raft.format.Packet;
 
 /** Hands what arrives from the peers to the lanes of the members that it is for. */
 record Inbox(
-    Map<Integer, GroupMember> members,
-    Map<Integer, EntryLog> logs,
-    Collection<Driver> drivers,
-    Network pulse,
-    Alarm alarm)
+    Map<Integer, GroupMember> members, Collection<Driver> drivers, Network pulse, Alarm alarm)
     implements Network.Listener {
   @Override
   public void received(String node, byte[] frame) {
@@ -40,15 +36,11 @@ record Inbox(
   }
 
   private Envelope.Builder absenceFor(Envelope greeting) {
-    Envelope.Builder absence =
-        Envelope.newBuilder()
-            .setGroup(greeting.getGroup())
-            .setFrom(greeting.getTo())
-            .setTo(greeting.getFrom())
-            .setAbsent(Signal.getDefaultInstance());
-    EntryLog log = logs.get(greeting.getGroup());
-    boolean known = log != null && log.ledger().hasEverBeen(greeting.getTo());
-    return known ? absence : absence.setTraceless(greeting.getGreeting());
+    return Envelope.newBuilder()
+        .setGroup(greeting.getGroup())
+        .setFrom(greeting.getTo())
+        .setTo(greeting.getFrom())
+        .setAbsent(Signal.getDefaultInstance());
   }
 
   @Override

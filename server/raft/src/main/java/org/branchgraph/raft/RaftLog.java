@@ -81,6 +81,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean awaitsVoter() {
+    return !member.awaitedVoters().isEmpty();
+  }
+
+  @Override
   public void endRest() {
     member.endRest();
   }

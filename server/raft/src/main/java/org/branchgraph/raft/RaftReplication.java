@@ -1,7 +1,6 @@
 package org.branchgraph.raft;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOError;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,12 +22,15 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.wal.LocalFolder;
 import org.branchgraph.raft.wal.Wal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's Raft groups. Create it before any state machine reads the store, and close it before the
  * lanes, the transport and the store.
  */
 public final class RaftReplication implements Replication, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftReplication.class);
   private static final long CHORES_MILLIS = 2 * Driver.TICK_MILLIS;
   private static final long SEAL_MILLIS = 1000;
 
@@ -109,7 +112,7 @@ public final class RaftReplication implements Replication, Closeable {
       wal.close();
       throw e;
     }
-    Inbox inbox = new Inbox(members, logs, drivers, wires.pulse(), alarm);
+    Inbox inbox = new Inbox(members, drivers, wires.pulse(), alarm);
     List.of(wires.log(), wires.pulse(), wires.bulk()).forEach(wire -> wire.listen(inbox));
   }
 
@@ -121,10 +124,10 @@ public final class RaftReplication implements Replication, Closeable {
       new Spool(host, log.ledger()).recover();
     }
     if (host.wal().seal().isBroken()) {
-      host.doubts()
-          .raise(
-              Maps.filterValues(logs, log -> log.ledger().state().hasIncarnation()).keySet(),
-              host.wal().seal().lacksBatches());
+      LOG.info(
+          "This folder cannot be shown to be current, as after a boot or a restore. So each replica"
+              + " votes only once all its peers have answered");
+      host.doubts().raise();
     }
   }
 
@@ -142,7 +145,7 @@ public final class RaftReplication implements Replication, Closeable {
 
   @Override
   public void noteAllOpen() {
-    host.doubts().clearAllBut(members.keySet());
+    host.doubts().noteAllOpen();
   }
 
   @Override
@@ -153,11 +156,20 @@ public final class RaftReplication implements Replication, Closeable {
   @Override
   public List<Integer> doubted() {
     // Until the seal is renewed, a restart would bring back the doubt about every member.
-    boolean renewing = !host.doubts().includeAny(members.keySet()) && host.wal().seal().isBroken();
-    return members.keySet().stream()
-        .filter(group -> renewing || host.doubts().include(group))
-        .sorted()
-        .toList();
+    return mayBeOld() ? members.keySet().stream().sorted().toList() : List.of();
+  }
+
+  @Override
+  public Map<Integer, List<Member>> awaitedVoters() {
+    Map<Integer, List<Member>> awaited = new TreeMap<>();
+    members.forEach((group, member) -> awaited.put(group, member.awaitedVoters()));
+    awaited.values().removeIf(List::isEmpty);
+    return awaited;
+  }
+
+  @Override
+  public void declareLost(String node) {
+    host.doubts().declareLost(node);
   }
 
   @Override
@@ -179,10 +191,7 @@ public final class RaftReplication implements Replication, Closeable {
       return new RaftLog(member, () -> {});
     }
     members.put(group, member);
-    if (host.wal().seal().isBroken()) {
-      // An old folder may have forgotten that it ever had this member.
-      host.doubts().add(group);
-    }
+    host.doubts().noteOpened(group);
     member.start(opening);
     return new RaftLog(member, () -> erase(group, lane));
   }
@@ -270,7 +279,7 @@ public final class RaftReplication implements Replication, Closeable {
         lane,
         SEAL_MILLIS,
         () -> {
-          if (host.doubts().isEmpty()) {
+          if (host.doubts().areOver()) {
             host.workers().start(lane, this::renewSeal).await();
           }
         });
@@ -278,7 +287,8 @@ public final class RaftReplication implements Replication, Closeable {
 
   private void renewSeal() throws IOException {
     if (host.wal().seal().isBroken()) {
-      // The members have caught up, but perhaps only in memory.
+      // The members and the copy of the catalog have caught up, but perhaps only in memory.
+      host.store().flush();
       logs.values().forEach(log -> host.wal().sync(log.ledger().receipt().position()));
     }
     host.wal().seal().renew();

@@ -1,10 +1,10 @@
 package org.branchgraph.raft;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,12 +30,8 @@ class AbsentWitnessTest extends ClusterFixture {
   @Test
   void aDiskRolledBackInPlaceIsFoundOutHoweverFarItHasComeSince() throws IOException {
     rollBackBehindTheWitness();
-    // As with a snapshot of the volume, the node finds no trace when it starts in earnest.
-    restored.start();
-    restored.stop();
-    for (Path seal : sealsOf(restored)) {
-      Files.delete(seal);
-    }
+    // As with a snapshot that includes memory, the tally goes back with the folder.
+    Files.copy(restored.logFolder.resolve("synced"), restored.tally, REPLACE_EXISTING);
     acknowledged.clear();
     start(unaware);
     for (int life = 0; life < 2; life++) {
@@ -56,31 +52,30 @@ class AbsentWitnessTest extends ClusterFixture {
   }
 
   @Test
-  void aFolderThatWasOnlyMovedIsTrustedAgainOnceAllHaveVouchedForIt() throws IOException {
+  void aFolderIsTrustedAgainAfterABootOnceAllHaveVouchedForIt() throws IOException {
     found(3);
     assertConverges(nodes);
-    TestNode moved = follower();
-    moved.stop();
-    moved.restore(moved.backUp());
-    Path broken = moved.logFolder.resolve("seal-broken");
-    start(moved);
+    TestNode booted = follower();
+    booted.stop();
+    Files.delete(booted.tally);
+    start(booted);
     assertConverges(nodes);
-    await("a new seal", () -> !Files.exists(broken));
+    await("a new seal", () -> !booted.mayBeOld());
 
     nodes.forEach(TestNode::stop);
-    TestNode other = nodes.get((nodes.indexOf(moved) + 1) % nodes.size());
-    start(moved);
+    TestNode other = nodes.get((nodes.indexOf(booted) + 1) % nodes.size());
+    start(booted);
     start(other);
-    assertConverges(List.of(moved, other));
+    assertConverges(List.of(booted, other));
   }
 
   @Test
-  void aFalseAlarmOnEveryNodeKeepsNoneFromStarting() throws IOException {
+  void aBootOfEveryNodeKeepsNoneFromStarting() throws IOException {
     found(3);
     write(10, 100);
     for (TestNode node : nodes) {
       node.stop();
-      node.restore(node.backUp());
+      Files.delete(node.tally);
     }
     for (TestNode node : nodes) {
       start(node);
@@ -102,11 +97,5 @@ class AbsentWitnessTest extends ClusterFixture {
     witness.stop();
     restored.stop();
     restored.restore(backup);
-  }
-
-  private static List<Path> sealsOf(TestNode node) {
-    return node.logFiles("").stream()
-        .filter(file -> file.getFileName().toString().startsWith("seal-"))
-        .toList();
   }
 }

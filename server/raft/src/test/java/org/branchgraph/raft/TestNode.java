@@ -13,7 +13,6 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.raft.wal.LocalFolder;
+import org.branchgraph.raft.wal.Tallies;
 import org.branchgraph.transport.Certificates;
 import org.branchgraph.transport.Traffic;
 import org.branchgraph.transport.Transport;
@@ -41,6 +41,7 @@ final class TestNode implements RaftReplication.Alarms {
 
   final String address;
   final Path logFolder;
+  final Path tally;
   final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
   private final Certificates certificates;
   private final Queue<Throwable> errors;
@@ -56,6 +57,7 @@ final class TestNode implements RaftReplication.Alarms {
 
   TestNode(Path logFolder, Certificates certificates, Queue<Throwable> errors) throws IOException {
     this.logFolder = logFolder;
+    tally = logFolder.resolveSibling(logFolder.getFileName() + ".tally");
     this.certificates = certificates;
     this.errors = errors;
     String host = "127.22.0." + (1 + HOSTS.getAndIncrement() % 250);
@@ -92,7 +94,7 @@ final class TestNode implements RaftReplication.Alarms {
     try {
       replication =
           new RaftReplication(
-              new LocalFolder(logFolder),
+              new LocalFolder(logFolder, new Tallies(tally, null, false), false),
               new Wires(
                   transport.network(Traffic.LOG),
                   transport.network(Traffic.PULSE),
@@ -118,12 +120,17 @@ final class TestNode implements RaftReplication.Alarms {
 
   Journal open(int group, Member self, Journal journal) {
     lane.call(() -> journal.log = replication.open(group, self, lane, journal));
+    replication.noteAllOpen();
     journals.put(group, journal);
     return journal;
   }
 
   EntryLog entries(int group) {
     return replication.log(group);
+  }
+
+  boolean mayBeOld() {
+    return replication.mayBeOld();
   }
 
   void silence() {
@@ -168,12 +175,7 @@ final class TestNode implements RaftReplication.Alarms {
     Path copy = Files.createTempDirectory(logFolder.getParent(), "backup");
     for (Path file : logFiles("")) {
       if (!file.toString().endsWith(".spare")) {
-        try {
-          Files.copy(file, copy.resolve(file.getFileName()));
-        } catch (NoSuchFileException replaced) {
-          // A running node renews its seal under another name, so the list is out of date.
-          return backUp();
-        }
+        Files.copy(file, copy.resolve(file.getFileName()));
       }
     }
     return new Backup(copy, store.afterCrash());

@@ -19,6 +19,10 @@ abstract class ClientCommand implements Callable<Integer> {
     return client.connect();
   }
 
+  final Database connectWithToken() throws IOException {
+    return client.connect();
+  }
+
   @Override
   public final Integer call() throws IOException {
     try {

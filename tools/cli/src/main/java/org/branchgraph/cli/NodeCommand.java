@@ -114,6 +114,21 @@ final class NodeCommand implements Callable<Integer> {
               + " another one. Default: ~/.local/state/branchgraph/nodes.")
   private Path notesDir = LastCluster.stateDir().resolve("nodes");
 
+  @Option(
+      names = "--memory-dir",
+      paramLabel = "DIR",
+      description =
+          "A folder on a tmpfs, for a few bytes that tell a restart of this process from a boot."
+              + " Default: /dev/shm.")
+  private Path memoryDir = Path.of("/dev/shm");
+
+  @Option(
+      names = "--trust-disk-after-boot",
+      description =
+          "After a boot, go on with a majority instead of waiting for every replica. Loses commits"
+              + " if this machine is ever rolled back to a snapshot.")
+  private boolean trustsDiskAfterBoot;
+
   @Option(names = "--native-dir", hidden = true)
   private @Nullable Path nativeDir;
 
@@ -142,6 +157,8 @@ final class NodeCommand implements Callable<Integer> {
     return new ServerSettings(
         dir,
         notesDir,
+        memoryDir,
+        trustsDiskAfterBoot,
         credentials,
         address,
         seeds.stream().map(Address::parse).toList(),

@@ -1,16 +1,23 @@
 package org.branchgraph.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.LostNode;
+import org.branchgraph.api.LostNodeReply;
+import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.UnavailableException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,15 +34,65 @@ final class RetireCommand extends ClientCommand {
   @Option(names = "--cancel", description = "Take the node back into service.")
   private boolean cancel;
 
+  @Option(
+      names = "--lost",
+      description =
+          "Its data is gone for good, so replicas that wait for it after a boot go on without it."
+              + " Works without the catalog.")
+  private boolean lost;
+
+  @Mixin private NodeKeyOptions nodeKey;
+
   @Override
-  void run(Database db) {
+  void checkOptions() {
+    if (lost && cancel) {
+      throw new Failure("give --lost or --cancel, not both");
+    }
+  }
+
+  @Override
+  Database connect(ClientOptions client) throws IOException {
+    return nodeKey.connect(client);
+  }
+
+  @Override
+  void run(Database db) throws IOException {
+    if (!lost) {
+      output.result(Map.of("node", node), retire(db));
+      return;
+    }
+    LostNode request = LostNode.newBuilder().setNode(node).build();
+    LostNodeReply reply = db.call(LostNodesGrpc.getDeclareLostMethod(), request);
+    output.progress("%s replicas no longer wait for %s.".formatted(reply.getReleased(), node));
+    if (reply.getUnreachedCount() > 0) {
+      output.progress(
+          "Not told, so run this again if `status` asks for it once they are back: "
+              + String.join(", ", reply.getUnreachedList()));
+    }
+    output.result(
+        Map.of("node", node, "released", reply.getReleased()),
+        reply.getRunning()
+            ? node + " runs without its former data, and will refill."
+            : retireLost());
+  }
+
+  /** The catalog may be back now, and the token good again. */
+  private String retireLost() throws IOException {
+    try (Database db = connectWithToken()) {
+      return retire(db);
+    } catch (InvalidArgumentException | UnavailableException refusal) {
+      return node + " is not retired yet: " + refusal.getMessage();
+    }
+  }
+
+  private String retire(Database db) {
     var request = RetireRequest.newBuilder().setNode(node).setCancel(cancel);
     db.call(ClusterGrpc.getRetireNodeMethod(), request.build());
     String outcome = cancel ? "In service" : noWait ? "Retiring" : "Retired, and safe to stop";
     if (!cancel && !noWait) {
       awaitRetired(db);
     }
-    output.result(Map.of("node", node), outcome + ": " + node + ".");
+    return outcome + ": " + node + ".";
   }
 
   private void awaitRetired(Database db) {

@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import static org.branchgraph.cli.Words.size;
 
 import com.google.common.base.Ascii;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -34,6 +36,13 @@ final class StatusCommand extends ClientCommand {
   private int top;
 
   private boolean well;
+
+  @Mixin private NodeKeyOptions nodeKey;
+
+  @Override
+  Database connect(ClientOptions client) throws IOException {
+    return nodeKey.connect(client);
+  }
 
   @Override
   void checkOptions() {

@@ -81,7 +81,7 @@ class DenialTest {
               + " Release ResolveChange",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
-              + " PurgeBranch ReviveShards",
+              + " PurgeBranch DeclareLost ReviveShards",
           PARTNER,
           "GetHoldings ApplyChunks Settle");
 

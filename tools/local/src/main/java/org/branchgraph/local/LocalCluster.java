@@ -152,7 +152,7 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     if (temporary) {
-      nodes.forEach(LocalNode::kill);
+      nodes.forEach(LocalNode::cutPower);
       Layout.deleteTree(dir());
     }
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -119,6 +121,24 @@ public final class LocalNode {
   public void kill() {
     process().ifPresent(ProcessHandle::destroyForcibly);
     Poll.until(STOP_TIME, () -> !isRunning());
+  }
+
+  /** Kills it, and clears the tally that it keeps in memory, as a boot of its machine would. */
+  public void cutPower() {
+    List<Path> tallies = mappedTallies();
+    kill();
+    tallies.forEach(Layout::deleteTree);
+  }
+
+  private List<Path> mappedTallies() {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + pid() + "/maps"), ISO_8859_1).stream()
+          .filter(line -> line.contains("/branchgraph-tally-"))
+          .map(line -> Path.of(line.substring(line.indexOf('/'))))
+          .toList();
+    } catch (IOException hasNoProcess) {
+      return List.of();
+    }
   }
 
   /** Freezes it, with its connections open. */

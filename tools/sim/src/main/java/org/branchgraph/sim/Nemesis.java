@@ -27,6 +27,7 @@ public final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
   private static final long FAULT_MILLIS_MAX = 7000;
   private static final long LEARNER_MILLIS_MAX = 10_000;
+  private static final long OPERATOR_MILLIS = 1000;
   private static final int NEW_NODES_MAX = 2;
   private static final int SHARDS_MAX = 24;
 
@@ -71,6 +72,8 @@ public final class Nemesis {
   private final List<Episode> episodes = new ArrayList<>();
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
+  private @Nullable SimNode lastVictim;
+  private boolean healed;
   private boolean wiping;
   private boolean clockIsWild;
   private boolean stopped;
@@ -104,6 +107,7 @@ public final class Nemesis {
     stopped = true;
     Promise.awaitAll(underWay);
     cluster.awaitHealthy();
+    healed = true;
   }
 
   /** The faults that have ended. */
@@ -123,16 +127,16 @@ public final class Nemesis {
     long began = world.millis();
     LOG.info("{} begins ({})", fault, node);
     switch (fault) {
-      case CRASH -> alone(node, () -> forAWhile(node::crash, node::start));
+      case CRASH -> alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
       case POWER_CUT -> forAWhile(this::crashAll, () -> cluster.nodes().forEach(SimNode::start));
       case RESTART -> alone(node, () -> forAWhile(node::stop, node::start));
-      case WIPE -> alone(node, () -> loseDisk(() -> forAWhile(node::wipe, node::start)));
-      case WIPE_TWICE -> alone(node, () -> loseDisk(() -> wipeTwice(node)));
-      case UNMOUNTED_DISK -> alone(node, () -> loseDisk(() -> startWithoutDisk(node)));
-      case LOST_WRITES -> alone(node, () -> loseDisk(() -> cutPowerAndLoseWrites(node)));
+      case WIPE -> alone(node, () -> loseDisk(node, () -> forAWhile(node::wipe, node::start)));
+      case WIPE_TWICE -> alone(node, () -> loseDisk(node, () -> wipeTwice(node)));
+      case UNMOUNTED_DISK -> alone(node, () -> loseDisk(node, () -> startWithoutDisk(node)));
+      case LOST_WRITES -> alone(node, () -> loseDisk(node, () -> cutPowerAndLoseWrites(node)));
       case CRASH_IN_MOVE -> crashInMove(node);
-      case OLD_DISK -> alone(node, () -> loseDisk(() -> restore(node)));
-      case ROT -> alone(node, () -> loseDisk(() -> forAWhile(() -> rot(node), node::start)));
+      case OLD_DISK -> alone(node, () -> loseDisk(node, () -> restore(node)));
+      case ROT -> alone(node, () -> loseDisk(node, () -> forAWhile(() -> rot(node), node::start)));
       case FULL_DISKS -> fillDisks();
       case PAUSE -> alone(node, () -> forAWhile(node::pause, node::resume));
       case PARTITION -> forAWhile(this::partition, network::heal);
@@ -172,22 +176,42 @@ public final class Nemesis {
   }
 
   private void crashAll() {
-    cluster.nodes().forEach(SimNode::crash);
+    crash(cluster.nodes());
+  }
+
+  /** Either their processes or their machines. */
+  private void crash(List<SimNode> nodes) {
+    nodes.forEach(world.chance(0.5) ? SimNode::crash : SimNode::cutPower);
   }
 
   /** One disk at a time, since losing two of three is more than any store survives. */
-  private void loseDisk(Runnable loss) {
+  private void loseDisk(SimNode node, Runnable loss) {
     if (wiping || cluster.spec().rules().getReplicas() == 1) {
       return;
     }
     wiping = true;
     if (cluster.problems().isEmpty()) {
+      lastVictim = node;
+      int disks = node.host().disksLost();
+      world.start(() -> declareLostWhenAsked(node, disks));
       loss.run();
       while (!stopped && !cluster.problems().isEmpty()) {
         world.sleep(500);
       }
     }
     wiping = false;
+  }
+
+  /** The operator's part: replicas that have booted wait for those of a disk that is gone. */
+  private void declareLostWhenAsked(SimNode node, int disksLostBefore) {
+    while (lastVictim == node && !healed) {
+      if (node.host().disksLost() > disksLostBefore
+          && cluster.waitsFor(node)
+          && lastVictim == node) {
+        ClientError.codeOf(() -> cluster.declareLost(node));
+      }
+      world.sleep(OPERATOR_MILLIS);
+    }
   }
 
   private void rot(SimNode node) {
@@ -226,7 +250,7 @@ public final class Nemesis {
     forAWhile(node::wipe, node::start);
   }
 
-  /** It leaves no trace if there is no second fault that could hide a witness. */
+  /** Not even the tally shows it, if there is no second fault that could hide a witness. */
   private void cutPowerAndLoseWrites(SimNode node) {
     Runnable restore = node.host().backUp();
     world.sleep(world.random().nextLong(200));
@@ -242,7 +266,7 @@ public final class Nemesis {
     ClientError.codeOf(() -> reshape(Fault.MOVE));
     SimNode joiner = awaitLearner(cluster.nodes());
     SimNode node = joiner != null && world.chance(0.5) ? joiner : other;
-    alone(node, () -> forAWhile(node::crash, node::start));
+    alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
   }
 
   /** Returns the node of a joining member at about its promotion, or null if none joins soon. */
@@ -294,7 +318,7 @@ public final class Nemesis {
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
     node.host().setClockError(error);
     if (world.chance(0.5)) {
-      alone(node, () -> forAWhile(node::crash, node::start));
+      alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
     }
     forAWhile(() -> {}, () -> node.host().setClockError(0));
     clockIsWild = false;

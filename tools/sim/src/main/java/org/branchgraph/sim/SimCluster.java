@@ -6,10 +6,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.LostNode;
+import org.branchgraph.api.LostNodeReply;
+import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
+import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Invariants;
@@ -79,7 +83,8 @@ public final class SimCluster {
             seeds,
             spec.nodes(),
             spec.rules(),
-            ADMIN_TOKEN,
+            Tokens.hash(ADMIN_TOKEN),
+            Tokens.hash(Tokens.NODE_PREFIX + name),
             cacheBytes,
             cacheBytes / 2);
     SimNode node =
@@ -112,6 +117,36 @@ public final class SimCluster {
   /** A new admin client that uses only these nodes, or any if none is given. */
   public SimClient client(SimNode... only) {
     return new SimClient(world, only.length == 0 ? nodes : List.of(only), ADMIN_TOKEN);
+  }
+
+  /** A client that shows this node its own key, in place of a token. */
+  public SimClient keyHolder(SimNode node) {
+    return new SimClient(world, List.of(node), Tokens.NODE_PREFIX + node.name());
+  }
+
+  /** Ends the wait for that node, as {@code retire --lost} does, through another that is up. */
+  public LostNodeReply declareLost(SimNode lost) {
+    LostNode request = LostNode.newBuilder().setNode(lost.name()).build();
+    return keyHolder(anyReadyBut(lost)).call(LostNodesGrpc.getDeclareLostMethod(), request);
+  }
+
+  /** Whether {@code status} asks the operator to start that node, or to declare it lost. */
+  public boolean waitsFor(SimNode silent) {
+    try {
+      return keyHolder(anyReadyBut(silent))
+          .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+          .getProblemsList()
+          .stream()
+          .anyMatch(problem -> problem.contains("retire " + silent.name() + " --lost"));
+    } catch (ClientError unanswered) {
+      return false;
+    }
+  }
+
+  /** Or that node, if no other is ready. */
+  private SimNode anyReadyBut(SimNode node) {
+    List<SimNode> ready = nodes.stream().filter(each -> each != node && each.isReady()).toList();
+    return ready.isEmpty() ? node : world.pick(ready);
   }
 
   /** Cuts these nodes off from the others, until the network heals. */

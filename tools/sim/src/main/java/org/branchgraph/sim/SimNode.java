@@ -111,9 +111,14 @@ public final class SimNode implements Server {
             });
   }
 
-  /** Cuts its power: writes that were not flushed may be lost. */
+  /** Kills its process: writes that were not flushed may be lost. */
   public void crash() {
     host.crash();
+  }
+
+  /** As a crash, but its next start follows a boot, so its replicas wait for all their peers. */
+  public void cutPower() {
+    host.cutPower();
   }
 
   /** Crashes it and empties its disk. */

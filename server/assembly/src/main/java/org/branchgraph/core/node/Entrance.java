@@ -1,6 +1,7 @@
 package org.branchgraph.core.node;
 
 import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import io.grpc.MethodDescriptor;
@@ -11,12 +12,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.access.Authenticator;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.cluster.Membership;
-import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -28,14 +29,17 @@ import org.branchgraph.core.transaction.session.Session;
 /** One lane's {@link Frontend}: it lets in callers with a good token, and shows out the revoked. */
 final class Entrance implements Frontend {
   private static final long OPEN_MILLIS = 3000;
-  private static final long REVIVE_REFRESH_MILLIS = 1000;
+  private static final long RESCUE_REFRESH_MILLIS = 1000;
   private static final long IDLE_CHECK_MILLIS = 20;
   private static final long LATECOMERS_MILLIS = 5000;
+
+  /** The calls that must work without the catalog, which may be what is lost or waiting. */
+  private static final Set<MethodDescriptor<?, ?>> RESCUES =
+      Set.of(ClusterGrpc.getReviveShardsMethod(), LostNodesGrpc.getDeclareLostMethod());
 
   private final Gateway gateway;
   private final Api api;
   private final Membership membership;
-  private final Replication replication;
   private final Authenticator authenticator;
   private final Set<Visit> visits = new LinkedHashSet<>();
   private boolean shut;
@@ -68,12 +72,11 @@ final class Entrance implements Frontend {
     }
   }
 
-  Entrance(Gateway gateway, Api api, Membership membership, Replication replication) {
-    this.replication = replication;
+  Entrance(Gateway gateway, Api api, Membership membership, Authenticator authenticator) {
     this.gateway = gateway;
     this.api = api;
     this.membership = membership;
-    authenticator = new Authenticator(gateway.lane(), gateway.catalog());
+    this.authenticator = authenticator;
   }
 
   @Override
@@ -101,9 +104,12 @@ final class Entrance implements Frontend {
   @Override
   public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline) {
     Caller caller = authenticate(token, deadline);
-    if (method.equals(ClusterGrpc.getReviveShardsMethod())) {
-      // The one change that must work without the catalog, which may be what is lost.
-      gateway.catalog().refreshIfReachable(deadline.within(REVIVE_REFRESH_MILLIS));
+    if (caller.equals(Caller.NODE_KEY)) {
+      if (!RESCUES.contains(method) && !method.equals(ClusterGrpc.getGetStatusMethod())) {
+        throw beyondNodeKey();
+      }
+    } else if (RESCUES.contains(method)) {
+      gateway.catalog().refreshIfReachable(deadline.within(RESCUE_REFRESH_MILLIS));
       caller = authenticator.known(token);
     } else if (!api.onlyReads(method) && caller.role() != Caller.Role.READER) {
       // This node may have missed a revocation, and the call might wait until a partition heals.
@@ -113,8 +119,6 @@ final class Entrance implements Frontend {
       if (deadline.abandoned().getAsBoolean()) {
         throw UNAVAILABLE.because("the caller left before the call began");
       }
-    } else if (!method.equals(ClusterGrpc.getGetStatusMethod())) {
-      caller = confirmed(caller, token, deadline);
     }
     return api.call(method, caller, request, deadline);
   }
@@ -122,25 +126,18 @@ final class Entrance implements Frontend {
   @Override
   public Stream open(String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
     Deadline deadline = lane().deadline(OPEN_MILLIS);
-    Caller caller = confirmed(authenticate(token, deadline), token, deadline);
+    Caller caller = authenticate(token, deadline);
+    if (caller.equals(Caller.NODE_KEY)) {
+      throw beyondNodeKey();
+    }
     Visit visit = new Visit(token, gateway.sessions().open(caller, replies), ended);
     visits.add(visit);
     return visit;
   }
 
-  /** A folder that was put back may have forgotten a revocation which this node had confirmed. */
-  private Caller confirmed(Caller caller, String token, Deadline deadline) {
-    if (!replication.mayBeOld() || gateway.catalog().ageMillis() != Long.MAX_VALUE) {
-      return caller;
-    }
-    try {
-      gateway.catalog().refresh(deadline);
-    } catch (Failure unanswered) {
-      throw UNAVAILABLE.because(
-          "this node's folder may be an old copy, and it has not heard from the catalog since it"
-              + " started; see `branchgraph status`");
-    }
-    return authenticator.known(token);
+  private static Failure beyondNodeKey() {
+    return DENIED.because(
+        "a node's key is good only for status, metrics, revive and retire --lost; use a token");
   }
 
   /** Ends the streams whose token is no longer good. */

@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.api.DiskUse;
+import org.branchgraph.core.access.Authenticator;
 import org.branchgraph.core.access.Revocations;
+import org.branchgraph.core.access.TokenCopy;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
@@ -45,6 +47,8 @@ public final class Node {
   private final ClusterClock clock;
   private final Membership membership;
   private final HeapBudget heap;
+  private final TokenCopy tokenCopy;
+  private final String nodeTokenHash;
 
   private final List<Entrance> entrances = new ArrayList<>();
   private final List<Gatekeeper.Gate> gates = new ArrayList<>();
@@ -56,13 +60,15 @@ public final class Node {
     exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
     catalog = new CatalogService(rpc, host.store(), settings.seeds());
+    tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld);
+    nodeTokenHash = settings.nodeTokenHash();
     clock = new ClusterClock(control, host.wallMicros());
     membership =
         new Membership(
             new NodeParts(
                 rpc, settings, host.store(), host.setAside(), host.replication(), catalog, clock),
             exchange,
-            update -> Tokens.addFirst(update, settings.adminToken(), clock.now()));
+            update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
     InheritedCache cache = new InheritedCache(settings.inheritedBytes());
     exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
     Collector.install(gates, host.store());
@@ -86,10 +92,16 @@ public final class Node {
       services.registerOnControlLane();
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
-      Entrance entrance = new Entrance(gateway, api, membership, host.replication());
+      Entrance entrance = newEntrance(gateway, api);
       catalog.watch(List.of(Table.TOKENS), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
+  }
+
+  private Entrance newEntrance(Gateway gateway, Api api) {
+    var authenticator =
+        new Authenticator(gateway.lane(), gateway.catalog(), tokenCopy, nodeTokenHash);
+    return new Entrance(gateway, api, membership, authenticator);
   }
 
   /** How many reads this node has sent to others since it started. */
@@ -141,6 +153,7 @@ public final class Node {
     return control.submit(
         () -> {
           membership.join();
+          control.start(tokenCopy::catchUp);
           return Done.DONE;
         });
   }
@@ -169,7 +182,7 @@ public final class Node {
    * Checks tokens on the control lane, which a busy data lane does not hold up. Serves no calls.
    */
   public Frontend tokenChecks() {
-    return new Entrance(gateway(), new Api(), membership, host.replication());
+    return newEntrance(gateway(), new Api());
   }
 
   /** The control lane's, for jobs that run inside the node. Use it on that lane. */

@@ -9,6 +9,9 @@ import java.util.List;
 import org.branchgraph.api.Accepted;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.LostNode;
+import org.branchgraph.api.LostNodeReply;
+import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.RevivalList;
@@ -62,6 +65,7 @@ public final class ClusterApi {
     serveChange(api, ClusterGrpc.getSplitShardMethod(), ClusterApi::split);
     serveChange(api, ClusterGrpc.getMoveReplicaMethod(), ClusterApi::move);
     api.serve(ClusterGrpc.getReviveShardsMethod(), Caller.Role.ADMIN, this::revive);
+    api.serve(LostNodesGrpc.getDeclareLostMethod(), Caller.Role.ADMIN, this::declareLost);
   }
 
   private <Q extends Message> void serveChange(
@@ -90,6 +94,12 @@ public final class ClusterApi {
       LOG.warn("User '{}' gives up the data on {}", caller.user(), request.getLostList());
     }
     return membership.revive(lane, request, deadline);
+  }
+
+  private LostNodeReply declareLost(Caller caller, LostNode request, Deadline deadline) {
+    LostNodeReply reply = membership.declareLost(lane, request.getNode());
+    LOG.warn("User '{}' has declared {} lost", caller.user(), request.getNode());
+    return reply;
   }
 
   private static void retire(ClientChange change, Catalog.Update update, RetireRequest request) {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.DiskUse;
+import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Catalog;
@@ -78,6 +79,7 @@ public final class Membership {
   private final Hosting hosting;
   private final Survey survey;
   private final Reviver reviver;
+  private final LostNodes lostNodes;
   private final Vitals vitals;
   private final Waits waits;
   private final Duties duties;
@@ -109,6 +111,7 @@ public final class Membership {
     survey = new Survey(rpc, parts.catalog());
     vitals = new Vitals(parts.clock());
     reviver = new Reviver(parts, survey, hosting);
+    lostNodes = new LostNodes(rpc, parts.catalog(), survey, parts.replication());
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
@@ -278,6 +281,11 @@ public final class Membership {
         .await();
   }
 
+  /** For a fiber of any lane. */
+  LostNodeReply declareLost(Lane caller, String node) {
+    return caller.on(lane, () -> lostNodes.declare(node)).await();
+  }
+
   private Willingness willLead() {
     if (!joined || draining) {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting or stopping");
@@ -331,6 +339,13 @@ public final class Membership {
             .addAllDoubted(parts.replication().doubted())
             .addAllWithoutRoom(parts.replication().withoutRoom(lane.nanos()))
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);
+    parts
+        .replication()
+        .awaitedVoters()
+        .forEach(
+            (group, voters) ->
+                voters.forEach(
+                    voter -> report.addAwaitedBuilder().setGroup(group).setVoter(voter)));
     Deadline patience = lane.deadline(SITE_MILLIS);
     for (Promise<?> answer : reports.stream().map(site -> site.ask(rules)).toList()) {
       if (!answer.endsBy(patience)) {

@@ -14,7 +14,8 @@ import java.util.List;
  * @param founders the first seed founds a cluster once this many nodes that belong to none, all the
  *     seeds among them, have greeted it; 0 never founds one
  * @param rules count only on the node that founds the cluster
- * @param adminToken likewise: the secret of the first token
+ * @param adminTokenHash likewise: of the first token
+ * @param nodeTokenHash of the token that is derived from this node's key; empty if it takes none
  * @param cacheBytes on the heap, for long rows and their recent past
  * @param inheritedBytes off the heap, for what forks inherit; taken only as it is used
  */
@@ -26,7 +27,8 @@ public record NodeSettings(
     List<String> seeds,
     int founders,
     Rules rules,
-    String adminToken,
+    String adminTokenHash,
+    String nodeTokenHash,
     long cacheBytes,
     long inheritedBytes) {
 
@@ -36,11 +38,5 @@ public record NodeSettings(
     if (seeds.isEmpty()) {
       throw INVALID_ARGUMENT.because("a node needs at least one seed address, if only its own");
     }
-  }
-
-  /** Leaves out the token, so that it cannot reach a log. */
-  @Override
-  public String toString() {
-    return "node %s on host %s, seeds %s".formatted(name, host, seeds);
   }
 }

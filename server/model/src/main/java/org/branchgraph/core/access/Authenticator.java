@@ -2,6 +2,7 @@ package org.branchgraph.core.access;
 
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
@@ -21,11 +22,19 @@ public final class Authenticator {
   /** Bounds the work that strangers can make for the catalog. */
   private static final long REFRESH_PAUSE_MILLIS = 20;
 
+  private static final long START_MILLIS = 1000;
+
+  private final Lane lane;
   private final Catalog catalog;
+  private final TokenCopy copy;
+  private final String nodeTokenHash;
   private final Batcher<Done, CatalogView> refreshes;
 
-  public Authenticator(Lane lane, Catalog catalog) {
+  public Authenticator(Lane lane, Catalog catalog, TokenCopy copy, String nodeTokenHash) {
+    this.lane = lane;
     this.catalog = catalog;
+    this.copy = copy;
+    this.nodeTokenHash = nodeTokenHash;
     refreshes =
         new Batcher<>(
             lane,
@@ -35,11 +44,22 @@ public final class Authenticator {
             });
   }
 
-  /** Waits only for a token that the copy does not know, which may be a new one. */
+  /**
+   * Waits only for a token that the copy does not know, which may be a new one, or for a copy that
+   * may be old.
+   */
   public Caller authenticate(String secret, Deadline deadline) {
     if (secret.isEmpty()) {
       throw DENIED.because("this call needs a token; ask an admin for a client.json with one");
+    } else if (secret.startsWith(Tokens.NODE_PREFIX)) {
+      if (!Tokens.hash(secret).equals(nodeTokenHash)) {
+        // No denial, so that the client tries its other nodes.
+        throw UNAVAILABLE.because(
+            "that is not this node's key; name a node of its host with --via");
+      }
+      return Caller.NODE_KEY;
     }
+    copy.requireBelieved(lane, deadline.within(START_MILLIS));
     if (catalog.view().get(Table.TOKENS, Tokens.hash(secret)) == null) {
       refreshes.submit(DONE).await(deadline, "the catalog");
     }

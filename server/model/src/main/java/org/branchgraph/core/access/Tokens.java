@@ -22,17 +22,24 @@ public final class Tokens {
 
   public static final int SEED_BYTES = 32;
 
+  /** Begins a token that is derived from a node's key, and that no catalog lists. */
+  public static final String NODE_PREFIX = "node-";
+
   private Tokens() {}
 
   /** Adds the token that a new cluster starts with. */
-  public static void addFirst(Catalog.Update update, String secret, long now) {
+  public static void addFirst(Catalog.Update update, String hash, long now) {
     CreateTokenRequest admin =
         CreateTokenRequest.newBuilder().setUser("admin").setRole(TokenRole.ADMIN).build();
-    add(update, secret, admin, now);
+    addHash(update, hash, admin, now);
   }
 
   static TokenInfo add(Catalog.Update update, String secret, CreateTokenRequest request, long now) {
-    String hash = hash(secret);
+    return addHash(update, hash(secret), request, now);
+  }
+
+  private static TokenInfo addHash(
+      Catalog.Update update, String hash, CreateTokenRequest request, long now) {
     if (update.get(Table.TOKENS, hash) != null) {
       throw ALREADY_EXISTS.because("a token has been made from this ticket; take another");
     }
@@ -63,7 +70,7 @@ public final class Tokens {
   }
 
   /** Secrets are long and random, so a fast hash without salt is enough. */
-  static String hash(String secret) {
+  public static String hash(String secret) {
     return Hashing.sha256().hashString(secret, UTF_8).toString();
   }
 }

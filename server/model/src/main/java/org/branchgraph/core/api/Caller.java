@@ -9,6 +9,9 @@ public record Caller(String user, Role role, long token) {
   /** The cluster's own jobs. */
   public static final Caller SYSTEM = new Caller("", Role.ADMIN, 0);
 
+  /** Whoever can read this node's key. The entrance lets it make only a few calls. */
+  public static final Caller NODE_KEY = new Caller("node key", Role.ADMIN, 0);
+
   /** What a token may do. */
   public enum Role {
     READER,

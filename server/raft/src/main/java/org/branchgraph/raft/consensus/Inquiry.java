@@ -2,11 +2,9 @@ package org.branchgraph.raft.consensus;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.branchgraph.core.log.Member;
 
 /**
@@ -20,7 +18,6 @@ public final class Inquiry {
 
   private final Member self;
   private final Map<Member, Testimony> answers = new LinkedHashMap<>();
-  private final Set<Member> excused = new HashSet<>();
 
   public Inquiry(Member self, Testimony own) {
     this.self = self;
@@ -30,11 +27,6 @@ public final class Inquiry {
   /** The witness must have given it after this member started. */
   public void hear(Member witness, Testimony testimony) {
     answers.putIfAbsent(witness, testimony);
-  }
-
-  /** The voter's node has answered, and knows nothing of it. It counts for no majority. */
-  public void excuse(Member voter) {
-    excused.add(voter);
   }
 
   public boolean hasHeard(Member witness) {
@@ -50,10 +42,12 @@ public final class Inquiry {
     return 2 * voters().stream().filter(this::hasHeard).count() > voters().size();
   }
 
-  /** Fewer would not do even of five, since the silent one may be standing on a forgotten vote. */
-  public boolean hasEveryVoter() {
-    return hasMajority()
-        && voters().stream().allMatch(voter -> hasHeard(voter) || excused.contains(voter));
+  /**
+   * Any one of them may hold the only other copy of a commit. Even of five voters, it may be
+   * standing on a vote that this member has forgotten.
+   */
+  public List<Member> silentVoters() {
+    return voters().stream().filter(voter -> !hasHeard(voter)).toList();
   }
 
   /**

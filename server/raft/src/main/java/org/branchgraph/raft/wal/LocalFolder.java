@@ -20,12 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A folder of the machine's file system.
  *
- * @param tally a file outside its volume, which is to count this log's batches
  * @param isOnlyCopy whether no other node has what it holds
  */
-public record LocalFolder(Path path, @Nullable Path tally, boolean isOnlyCopy) implements Folder {
+public record LocalFolder(Path path, Tallies tallies, boolean isOnlyCopy) implements Folder {
   public LocalFolder(Path path) {
-    this(path, null, false);
+    this(path, Tallies.NONE, false);
   }
 
   private record LocalFile(FileChannel channel) implements File {
@@ -61,7 +60,6 @@ public record LocalFolder(Path path, @Nullable Path tally, boolean isOnlyCopy) i
 
   @Override
   public List<String> mount() throws IOException {
-    FileSeal.inspect(path);
     Files.createDirectories(path);
     Disk.syncFolder(path.resolve(".."));
     try (Stream<Path> files = Files.list(path)) {

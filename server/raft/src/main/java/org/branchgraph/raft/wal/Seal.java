@@ -3,14 +3,11 @@ package org.branchgraph.raft.wal;
 import java.io.Closeable;
 import java.io.IOException;
 
-/** Tells a log that may have been restored from one that only lost its process or its power. */
+/** Tells a log that only lost its process from one that may have been rolled back or restored. */
 public interface Seal extends Closeable {
 
   /** Whether the log may have forgotten writes. It stays so, over restarts, until it is renewed. */
   boolean isBroken();
-
-  /** Whether it is broken because batches that were synced are known to be missing. */
-  boolean lacksBatches();
 
   /** Declares the log current. One caller at a time. */
   void renew() throws IOException;

@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The folder {@code node} is saved as {@code old}, written to, and handled with ordinary tools. */
+/**
+ * The folder {@code node} is saved as {@code old}, written to, and handled with ordinary tools. The
+ * file {@code tally} stands for the machine's memory, so deleting it is a boot.
+ */
 @Isolated("a child process briefly holds the sockets that other tests have just closed")
 class SealTest {
   private static final String SAVE = "cp -a node old";
 
   @TempDir Path root;
+  private boolean trustsDiskAfterBoot;
 
   @ParameterizedTest
   @ValueSource(
@@ -27,8 +32,8 @@ class SealTest {
         "tar -cf - -C old . | tar -xmf - -C node --overwrite",
         "rm node/log/*; cp -a old/log/* node/log",
         "rm -r node; mv old node",
-        "rm -r node; cp -r old node; rm node/log/seal-*",
-        "rm node/log/seal-*; cp -a old/log/*.wal old/log/synced node/log",
+        "rm -r node; cp -r old node; rm node/log/synced",
+        "cp -a old/. node; rm tally",
         "rm node/log/*; cp old/log/*.wal node/log",
         "cp old/log/*.wal node/log",
         "cp -a old/log/*.wal old/log/synced node/log"
@@ -44,19 +49,32 @@ class SealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "cp old/log/synced node/log",
-        "rm node/log/seal-*; cp old/log/seal-* old/log/synced node/log"
-      })
-  void aRestoreOfContentsAloneIsSeenOnceTheSealHasBeenRenewed(String restore) throws Exception {
+  @ValueSource(strings = {"rm tally", ": > tally", ": > node/log/synced", "rm node/log/synced"})
+  void aFolderThatCannotShowItsTallyIsDoubted(String event) throws Exception {
+    live();
+    shell(event);
+    assertBrokenUntilRenewed();
+  }
+
+  @Test
+  void anOriginalThatIsLongerThanTheCopyWhichReplacedItIsDoubted() throws Exception {
     live();
     shell(SAVE);
-    try (Wal wal = open()) {
-      write(wal);
-      wal.seal().renew();
+    for (int life = 0; life < 10; life++) {
+      live();
     }
-    shell(restore + "; rm node/log/*2.wal");
+    shell("mv node original; mv old node");
+    assertBrokenUntilRenewed();
+    shell("rm -r node; mv original node");
+    assertBrokenUntilRenewed();
+  }
+
+  @Test
+  void aFolderIsDoubtedAfterTheNodeHasRunOnAnEmptyOne() throws Exception {
+    live();
+    shell("mv node original");
+    assertThat(live()).isFalse();
+    shell("rm -r node; mv original node");
     assertBrokenUntilRenewed();
   }
 
@@ -86,12 +104,10 @@ class SealTest {
         "true",
         SAVE,
         "touch node/other; rm -f node/log/*.spare",
-        "touch node/log/seal",
-        ": > node/log/synced",
-        "rm node/log/synced",
-        "printf '\\0\\0\\0\\0\\0\\0\\0\\1' | dd of=node/log/synced conv=notrunc status=none"
+        "chmod -R go-rwx node; chown -R $(id -u) node",
+        SAVE + "; rm -r node; mv old node"
       })
-  void whatABackupOrACrashOrAPowerCutLeavesIsNoRestore(String event) throws Exception {
+  void aCurrentFolderIsTrustedWhateverWasDoneToItsFiles(String event) throws Exception {
     live();
     live();
     shell(event);
@@ -99,35 +115,16 @@ class SealTest {
   }
 
   @Test
-  void aChangeOfModeUnderARunningNodeIsForgotten() throws Exception {
-    try (Wal wal = open()) {
-      shell("chmod -R go-rwx node");
-      write(wal);
-      wal.seal().renew();
-    }
-    assertThat(live()).isFalse();
-  }
-
-  @Test
-  void anOperatorVouchesForACopyByDeletingItsSeal() throws Exception {
+  void theSwitchSkipsOnlyTheDoubtOfABoot() throws Exception {
+    trustsDiskAfterBoot = true;
     live();
-    shell(SAVE + "; rm -r node; mv old node");
-    assertThat(live()).isTrue();
-    shell("rm node/log/seal-*");
-    assertThat(live()).isFalse();
-  }
-
-  @Test
-  void anOperatorCanVouchForAFolderWhoseOwnerIsSetBeforeEveryStart() throws Exception {
-    String chown = "chown -R $(id -u) node";
-    live();
-    shell(chown);
-    assertThat(live()).isTrue();
-    shell("rm node/log/seal-*; " + chown);
+    shell(SAVE + "; rm tally");
     assertThat(live()).isFalse();
 
-    shell(SAVE + "; rm -r node; cp -a old node; rm node/log/seal-*");
-    assertThat(live()).as("a later restore").isTrue();
+    shell("rm -r node; mv old node");
+    assertThat(live()).isTrue();
+    shell("rm tally");
+    assertBrokenUntilRenewed();
   }
 
   private void assertBrokenUntilRenewed() throws IOException {
@@ -148,7 +145,10 @@ class SealTest {
   }
 
   private Wal open() throws IOException {
-    Wal wal = new Wal(root.resolve("node/log"));
+    Tallies tallies = new Tallies(root.resolve("tally"), null, trustsDiskAfterBoot);
+    Wal wal =
+        new Wal(
+            new LocalFolder(root.resolve("node/log"), tallies, false), 1 << 16, 1, new Random());
     wal.recover((position, payload) -> {});
     return wal;
   }
@@ -157,10 +157,9 @@ class SealTest {
     wal.sync(wal.append(ByteBuffer.allocate(100)));
   }
 
-  /** The pauses outlast a tick of the file system's clock. */
   private void shell(String script) throws IOException, InterruptedException {
     Process shell =
-        new ProcessBuilder("sh", "-ec", "sleep 0.02; " + script + "; sleep 0.02")
+        new ProcessBuilder("sh", "-ec", script)
             .directory(root.toFile())
             .redirectErrorStream(true)
             .start();

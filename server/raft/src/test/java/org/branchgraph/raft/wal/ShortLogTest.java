@@ -1,6 +1,7 @@
 package org.branchgraph.raft.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -19,7 +20,7 @@ class ShortLogTest {
 
   @Test
   void theOnlyCopyIsRefusedUntilItsSegmentIsBack() throws IOException {
-    LocalFolder folder = new LocalFolder(dir, null, true);
+    LocalFolder folder = new LocalFolder(dir, Tallies.NONE, true);
     live(folder);
     live(folder);
     Path newest = dir.resolve("0000000002.wal");
@@ -32,19 +33,23 @@ class ShortLogTest {
     }
 
     Files.move(hidden, newest);
-    assertThat(live(folder).isBroken()).isFalse();
+    assertThatCode(() -> live(folder)).doesNotThrowAnyException();
   }
 
   @Test
   void aVolumeThatIsRolledBackIsFoundOutByTheTallyOutsideIt() throws IOException {
     Path tally = otherVolume.resolve("tally");
-    LocalFolder folder = new LocalFolder(dir, tally, false);
+    LocalFolder folder = new LocalFolder(dir, new Tallies(null, tally, true), false);
     live(folder);
     assertThat(live(folder).isBroken()).isFalse();
 
     // Its later life, of which the volume keeps no trace.
     try (Wal later =
-        open(new LocalFolder(otherVolume.resolve("later"), tally.resolveSibling("ahead"), false))) {
+        open(
+            new LocalFolder(
+                otherVolume.resolve("later"),
+                new Tallies(null, tally.resolveSibling("ahead"), true),
+                false))) {
       for (int batch = 0; batch < 3; batch++) {
         later.sync(later.append(ByteBuffer.allocate(100)));
       }
@@ -52,8 +57,23 @@ class ShortLogTest {
     Files.write(tally, Files.readAllBytes(tally.resolveSibling("ahead")));
 
     for (int start = 0; start < 2; start++) {
-      assertThat(live(folder)).matches(Seal::isBroken).matches(Seal::lacksBatches);
+      assertThat(live(folder)).matches(Seal::isBroken);
     }
+  }
+
+  @Test
+  void aTallyOnAVolumeThatTakesNoWritesStopsNothing() throws IOException {
+    Path notes = Files.createDirectory(otherVolume.resolve("notes"));
+    Tallies tallies = new Tallies(otherVolume.resolve("memory"), notes.resolve("tally"), false);
+    try (Wal wal = open(new LocalFolder(dir, tallies, false))) {
+      Files.delete(tallies.onDisk());
+      Files.createSymbolicLink(tallies.onDisk(), notes.resolve("gone/tally"));
+
+      wal.sync(wal.append(ByteBuffer.allocate(100)));
+      wal.seal().renew();
+    }
+
+    assertThat(live(new LocalFolder(dir, tallies, false)).isBroken()).isFalse();
   }
 
   private static Seal live(LocalFolder folder) throws IOException {

@@ -51,6 +51,9 @@ public interface ReplicatedLog {
   /** The voters, as far as this member knows. */
   List<Member> members();
 
+  /** Whether it cannot vote until a silent voter answers, since its own folder may be old. */
+  boolean awaitsVoter();
+
   /** On the leader, the voters that do not answer or are more than a moment behind. */
   List<Member> lagging();
 

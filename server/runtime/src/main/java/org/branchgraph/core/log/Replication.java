@@ -1,6 +1,7 @@
 package org.branchgraph.core.log;
 
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.core.runtime.Lane;
 
 /** A node's replicated logs. Thread-safe. */
@@ -26,11 +27,17 @@ public interface Replication {
   /** Every member that a current catalog expects here is open, so no other log will be used. */
   void noteAllOpen();
 
-  /** Whether the folder shows traces of a restore, and has yet to catch up. */
+  /** Whether the folder cannot be shown to be current, as after a boot, and has yet to catch up. */
   boolean mayBeOld();
 
-  /** The groups whose members here wait for every voter, since their disk may be old. */
+  /** The groups that have members here while the folder {@link #mayBeOld}. */
   List<Integer> doubted();
+
+  /** By group, the silent voters without whose answers the members of such a folder cannot vote. */
+  Map<Integer, List<Member>> awaitedVoters();
+
+  /** An operator gives up what that node holds: no member waits for it until the next start. */
+  void declareLost(String node);
 
   /** The groups of which this node has lately given up a snapshot, for lack of room. */
   List<Integer> withoutRoom(long nowNanos);

@@ -164,6 +164,7 @@ public final class Replicas {
             ? Lists.transform(replica.founders(), Member::getNode)
             : router.members(shard);
     status.setCutOff(2 * members.stream().filter(rpc::reaches).count() <= members.size());
+    status.setAwaitsVoter(replica.log().awaitsVoter());
     return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
   }
 

@@ -110,6 +110,16 @@ public final class SimReplication {
       }
 
       @Override
+      public Map<Integer, List<Member>> awaitedVoters() {
+        return replication.awaitedVoters();
+      }
+
+      @Override
+      public void declareLost(String node) {
+        replication.declareLost(node);
+      }
+
+      @Override
       public List<Integer> withoutRoom(long nowNanos) {
         return replication.withoutRoom(nowNanos);
       }

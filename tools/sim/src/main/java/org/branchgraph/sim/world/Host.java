@@ -21,6 +21,7 @@ public final class Host {
   private SimFolder folder;
   private long diskMillis;
   private boolean diskStuck;
+  private int disksLost;
 
   Host(World world, String address) {
     this.world = world;
@@ -81,6 +82,7 @@ public final class Host {
     return () -> {
       crash();
       folder = realFolder;
+      folder.breakSeal();
       store = realStore;
       setAside = realSetAside;
     };
@@ -132,7 +134,16 @@ public final class Host {
     return process;
   }
 
-  /** Ends the process and loses unflushed writes. Peers may or may not see connections close. */
+  /** Crashes, and clears the machine's memory too, so that its next start follows a boot. */
+  public void cutPower() {
+    crash();
+    folder.breakSeal();
+  }
+
+  /**
+   * Ends the process, but leaves the tally in the machine's memory. To be harsh, it loses unsynced
+   * writes as a power cut does. Peers may or may not see connections close.
+   */
   public void crash() {
     if (process != null) {
       process.end();
@@ -151,9 +162,15 @@ public final class Host {
   /** Crashes, and swaps the disk for an empty one. */
   public void wipe() {
     crash();
+    disksLost++;
     folder = new SimFolder(world);
     store = newStore(world);
     setAside = new SimSetAside(store);
+  }
+
+  /** How often it has been given an empty disk. */
+  public int disksLost() {
+    return disksLost;
   }
 
   /** Crashes, and sets all its data aside. */

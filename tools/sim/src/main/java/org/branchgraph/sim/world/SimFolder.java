@@ -29,7 +29,6 @@ public final class SimFolder implements Folder, Seal {
   private long changesUntilCrash = Long.MAX_VALUE;
   private long syncedBatch;
   private boolean broken;
-  private boolean lacksBatches;
   private boolean restored;
   private long usableBytes = Long.MAX_VALUE;
 
@@ -100,8 +99,8 @@ public final class SimFolder implements Folder, Seal {
     usableBytes = bytes;
   }
 
-  /** Leaves the trace of a move, which loses nothing. */
-  public void move() {
+  /** The tally in its machine's memory is gone, or is another folder's. That loses nothing. */
+  void breakSeal() {
     broken = true;
   }
 
@@ -122,14 +121,8 @@ public final class SimFolder implements Folder, Seal {
   }
 
   @Override
-  public boolean lacksBatches() {
-    return lacksBatches;
-  }
-
-  @Override
   public void renew() {
     broken = false;
-    lacksBatches = false;
   }
 
   @Override
@@ -169,7 +162,6 @@ public final class SimFolder implements Folder, Seal {
       replace(copy);
       syncedBatch = batch;
       broken = true;
-      lacksBatches = true;
       restored = true;
     };
   }

@@ -34,7 +34,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the random histories of {@code LateCopies} do not reach. */
 class ChangesTest {
@@ -181,7 +180,7 @@ class ChangesTest {
           assertRefused(ErrorCode.UNAVAILABLE, () -> otto.branch(main).weak().get("root"));
           assertRefused(ErrorCode.UNAVAILABLE, () -> otto.branch("main"));
           cluster
-              .client(far)
+              .keyHolder(far)
               .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
 
           world.network().heal();
@@ -192,8 +191,6 @@ class ChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "an operator whose catalog is lost asks the same, with a token just as unconfirmed")
   void aNodeOnAnOldFolderTellsARevokedTokenNoStatus() {
     Seeds.run(
         1,

@@ -28,7 +28,6 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No repair erases or overlooks a copy that its shard still needs. */
 class LastCopyTest {
@@ -94,7 +93,7 @@ class LastCopyTest {
           move(cluster, 1, "n2", joiner.name());
           joiner.crash();
           forgetTheReplica.run();
-          joiner.host().folder().move();
+          joiner.cutPower();
           move(cluster, 1, joiner.name(), "n2");
 
           joiner.start();
@@ -116,11 +115,10 @@ class LastCopyTest {
           create(cluster.client().branch("main"), "e", ENTITIES);
           cluster.nodes().forEach(SimNode::crash);
           restore.run();
-          cluster.node(0).host().folder().renew();
 
           cluster.nodes().forEach(SimNode::start);
           cluster.node(1).pause();
-          world.sleep(20_000);
+          world.sleep(60_000);
           cluster.node(1).resume();
 
           assertWhole(cluster);
@@ -159,7 +157,6 @@ class LastCopyTest {
   }
 
   @Test
-  @ExpectedToFail("a voter that has left answers as one that has forgotten nothing")
   void aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackHasLeftItsGroups() {
     Seeds.run(
         4,
@@ -293,6 +290,7 @@ class LastCopyTest {
           mount.run();
           cluster.replication().releaseAll();
           cluster.nodes().forEach(SimNode::start);
+          declareLostWhenAsked(cluster, cluster.node(1));
 
           assertWhole(cluster);
         });
@@ -311,8 +309,9 @@ class LastCopyTest {
 
           cluster.nodes().forEach(SimNode::crash);
           cluster.replication().releaseAll();
-          cluster.nodes().forEach(node -> node.host().folder().move());
+          cluster.nodes().forEach(SimNode::cutPower);
           cluster.nodes().forEach(SimNode::start);
+          declareLostWhenAsked(cluster, cluster.node(2));
 
           assertWhole(cluster);
         });
@@ -332,10 +331,10 @@ class LastCopyTest {
           cluster.nodes().forEach(SimNode::start);
 
           world.sleep(30_000);
-          assertThat(cluster.status().getProblemsList())
-              .anyMatch(problem -> problem.contains("may be old") && problem.contains("on n0"));
+          assertThat(cluster.waitsFor(cluster.node(1))).isTrue();
           mount.run();
           cluster.node(1).start();
+          declareLostWhenAsked(cluster, cluster.node(0));
 
           assertWhole(cluster);
         });
@@ -391,6 +390,12 @@ class LastCopyTest {
     cluster.replication().releaseAll();
     leader.start();
     assertWhole(cluster);
+  }
+
+  private static void declareLostWhenAsked(SimCluster cluster, SimNode emptied) {
+    cluster.world().sleep(10_000);
+    assertThat(cluster.waitsFor(emptied)).isTrue();
+    cluster.declareLost(emptied);
   }
 
   private static SimCluster filled(World world, SimSpec spec) {

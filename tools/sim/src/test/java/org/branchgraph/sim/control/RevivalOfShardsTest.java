@@ -257,6 +257,7 @@ class RevivalOfShardsTest {
         world -> {
           SimCluster cluster = revivedOnFirstNode(world);
           SimBranch main = cluster.client().branch("main");
+          cluster.nodes().subList(1, 3).forEach(SimNode::cutPower);
           cluster.node(0).pause();
           cluster.nodes().forEach(SimNode::start);
           world.sleep(5000);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Batch;
@@ -43,7 +44,9 @@ final class Chain implements StateMachine {
     this.self = self;
     store = process.host().store();
     lane = process.newLane();
-    log = group.replication.on(process, outdated).open(Group.ID, self, lane, this);
+    Replication replication = group.replication.on(process, outdated);
+    log = replication.open(Group.ID, self, lane, this);
+    replication.noteAllOpen();
     lane.every(40, this::propose);
     lane.every(70, this::read);
   }

@@ -9,7 +9,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One disk of a group goes back. The group's history fails any run that loses a commit. */
 class OldDiskTest {
@@ -118,10 +117,9 @@ class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail("two nodes cannot tell this from a power cut after which the third stays down")
   void aMachineThatIsRolledBackWholeWaitsForItsWitness() {
     Seeds.run(
-        1,
+        8,
         world -> {
           Group group = new Group(world);
           group.demandProgress(5000);
@@ -132,11 +130,14 @@ class OldDiskTest {
           group.demandProgress(5000);
           witness.crash();
           restoreWithoutTrace(followers.getFirst(), restore);
+          followers.getFirst().cutPower();
 
           group.heal(followers);
           world.sleep(30_000);
 
           assertThat(group.leader()).isNull();
+          group.boot(witness);
+          group.demandProgress(20_000);
         });
   }
 
@@ -155,6 +156,7 @@ class OldDiskTest {
     group.demandProgress(20_000);
   }
 
+  /** As a snapshot that includes the machine's memory. */
   private static void restoreWithoutTrace(Host host, Runnable restore) {
     restore.run();
     host.folder().renew();

@@ -43,6 +43,11 @@ final class Disks {
     Tools.run("mv", copy.toString(), node.dir().toString());
   }
 
+  /** Those of all nodes. One that is running writes its own again. */
+  static void deleteTallies(Path notes) {
+    Tools.run("find", notes.toString(), "-name", "tally-*", "-delete");
+  }
+
   /** Blanks the last batch of its log, whose layout is in {@code org.branchgraph.raft.wal}. */
   static void dropLastBatch(LocalNode node) {
     try (Stream<Path> files = Files.list(node.dir().resolve("data/log"))) {

@@ -11,11 +11,13 @@ public enum FaultKind {
   WIPE_TWICE,
   OLD_DISK,
   UNSEEN_OLD_DISK,
+  OLD_MACHINE,
   LOST_WRITE,
   CORRUPT,
   ROT,
   FULL_DISK,
   KILL_ALL,
+  POWER_CUT,
   PAUSE_MAJORITY,
   PARTITION,
   ONE_WAY,
@@ -28,6 +30,8 @@ public enum FaultKind {
   /** Whether it takes a majority off the network. A frozen node is still on it. */
   boolean disconnects() {
     return this == UNSEEN_OLD_DISK
+        || this == OLD_MACHINE
+        || this == POWER_CUT
         || this == LOST_WRITE
         || this == KILL_ALL
         || this == DISK_AND_MORE;

@@ -126,11 +126,13 @@ public final class Nemesis {
             case LOST_WRITE -> loseLastWrite(node);
             case KILL_IN_MOVE -> killInMove(node);
             case OLD_DISK -> rollBack(node);
-            case UNSEEN_OLD_DISK -> rollBackUnseen(node);
+            case UNSEEN_OLD_DISK -> rollBackUnseen(node, () -> {});
+            case OLD_MACHINE -> rollBackUnseen(node, () -> forgetTallies(node));
             case CORRUPT -> corrupt(node);
             case ROT -> rot(node);
             case FULL_DISK -> fillDisk(node);
             case KILL_ALL -> killAll(node);
+            case POWER_CUT -> cutPower(node);
             case PAUSE_MAJORITY -> pause(othersThan(node));
             case PARTITION -> cut(node, othersThan(node), true);
             case ONE_WAY -> cut(node, othersThan(node), false);
@@ -199,7 +201,7 @@ public final class Nemesis {
     wipe(node);
   }
 
-  /** As in a power cut, after which one disk lacks its last write. */
+  /** All processes die, and one disk then lacks its last write. */
   private void loseLastWrite(LocalNode node) {
     Tasks.forEach(cluster.nodes(), cluster.nodes().size(), LocalNode::kill);
     Disks.dropLastBatch(node);
@@ -227,7 +229,7 @@ public final class Nemesis {
   }
 
   /** One node sees nothing of the writes that are rolled back, and one that does is then down. */
-  private void rollBackUnseen(LocalNode node) {
+  private void rollBackUnseen(LocalNode node, Runnable beforeRestore) {
     List<LocalNode> others = othersThan(node);
     LocalNode unaware = others.getFirst();
     LocalNode witness = others.getLast();
@@ -238,12 +240,19 @@ public final class Nemesis {
     touchRoot();
     Tasks.sleep(Duration.ofSeconds(1));
     witness.kill();
+    beforeRestore.run();
     Disks.restore(node, copy);
     mayStop.add(node);
     node.start();
     unaware.start();
     Tasks.sleep(LONG_HOLD);
     witness.start();
+  }
+
+  /** As a snapshot of its whole machine does, which leaves nothing that shows the disk's age. */
+  private void forgetTallies(LocalNode node) {
+    node.cutPower();
+    Disks.deleteTallies(cluster.dir().resolve("run/notes"));
   }
 
   private void corrupt(LocalNode node) {
@@ -336,6 +345,14 @@ public final class Nemesis {
     Tasks.forEach(cluster.nodes(), cluster.nodes().size(), LocalNode::kill);
     othersThan(late).forEach(LocalNode::start);
     touchRoot();
+    late.start();
+  }
+
+  /** All machines boot, and one so late that the others wait for it. */
+  private void cutPower(LocalNode late) {
+    Tasks.forEach(cluster.nodes(), cluster.nodes().size(), LocalNode::cutPower);
+    othersThan(late).forEach(LocalNode::start);
+    Tasks.sleep(hold());
     late.start();
   }
 

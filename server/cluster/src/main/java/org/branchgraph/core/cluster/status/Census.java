@@ -119,12 +119,14 @@ public final class Census {
 
   public final CatalogView view;
   public final Rules rules;
+  private final List<NodeReport> answers;
   private final Map<String, NodeReport> reports = new HashMap<>();
   private final Map<Integer, Group> groups = new LinkedHashMap<>();
   private final ListMultimap<String, Group> hosted = ArrayListMultimap.create();
 
   public Census(CatalogView view, List<NodeReport> answers) {
     this.view = view;
+    this.answers = answers;
     rules = Roster.rules(view);
     for (Shard row : Groups.all(view)) {
       Group group = new Group(row, Changes.of(view, row.getId()));
@@ -139,6 +141,11 @@ public final class Census {
     return others.isEmpty()
         ? this
         : new Census(view, Stream.concat(others.stream(), reports.values().stream()).toList());
+  }
+
+  /** All reports, also those from a disk that the catalog has yet to hear of. */
+  public List<NodeReport> answers() {
+    return answers;
   }
 
   private void add(NodeReport node) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.cluster.AwaitedVoter;
 import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Groups;
@@ -162,6 +164,7 @@ public final class StatusReport {
   }
 
   private void listProblems() {
+    listAwaitedNodes();
     shardProblem("No leader, so no commits", shard -> shard.getLeader().isEmpty());
     nodeProblem(
         "The only copy of the data is damaged; restore a backup",
@@ -171,9 +174,11 @@ public final class StatusReport {
         node -> node.getDiskUse().getFull());
     nodeProblem("Not answering", node -> node.getState() == NodeStatus.State.DOWN);
     addProblem(
-        "A replica waits for all its peers, since its folder may be old; if one is gone for good,"
-            + " stop the node and delete data/log/seal-*",
-        onNodes(NodeReport::getDoubtedList, Groups::name));
+        "Its folder may be old, as after a boot, and is not yet shown to be current",
+        reports().entrySet().stream()
+            .filter(node -> node.getValue().getDoubtedCount() > 0)
+            .map(node -> node.getKey().getName())
+            .toList());
     addProblem(
         "A copy was given up, since the disk has no room for it twice over",
         onNodes(NodeReport::getWithoutRoomList, Groups::name));
@@ -200,6 +205,30 @@ public final class StatusReport {
     nodeProblem(
         "The machine's clock was more than a second off at start-up; the cluster's is used instead",
         node -> Math.abs(node.getClockOffsetMillis()) > CLOCK_WARNING_MILLIS);
+  }
+
+  private void listAwaitedNodes() {
+    Map<String, List<String>> waiting = new TreeMap<>();
+    for (NodeReport report : census.answers()) {
+      for (AwaitedVoter awaited : report.getAwaitedList()) {
+        waiting
+            .computeIfAbsent(nameOf(awaited.getVoter().getNode()), unused -> new ArrayList<>())
+            .add(Groups.name(awaited.getGroup()) + " on " + nameOf(report.getAddress()));
+      }
+    }
+    waiting.forEach(
+        (silent, replicas) ->
+            addProblem(
+                ("Replicas wait for %1$s, since their own folders may be old. Start it, or if its"
+                        + " data is gone for good, run `branchgraph retire %1$s --lost`")
+                    .formatted(silent),
+                replicas));
+  }
+
+  /** An old copy of the catalog may lack the node. */
+  private String nameOf(String address) {
+    NodeStatus.Builder node = nodes.get(address);
+    return node == null ? address : node.getName();
   }
 
   private void listRecent() {

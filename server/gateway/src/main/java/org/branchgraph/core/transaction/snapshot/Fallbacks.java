@@ -31,7 +31,7 @@ public final class Fallbacks {
    * What the replicas within reach offer.
    *
    * @param stamp the newest that they serve; 0 if there is none
-   * @param cutOff the network is why there is no newer one
+   * @param cutOff the network, or the wait for a silent voter, is why there is no newer one
    */
   record Offer(long stamp, boolean cutOff) {}
 
@@ -125,6 +125,9 @@ public final class Fallbacks {
         cutOff &= !rpc.reaches(reply.getKey());
       }
     }
-    return new Poll(answers, cutOff);
+    boolean waiting =
+        answers.stream().anyMatch(ReplicaStatus::getAwaitsVoter)
+            && answers.stream().allMatch(status -> status.getLeader().isEmpty());
+    return new Poll(answers, cutOff || waiting);
   }
 }

@@ -1,0 +1,22 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Optional as _Optional
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class LostNode(_message.Message):
+    __slots__ = ["node"]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    def __init__(self, node: _Optional[str] = ...) -> None: ...
+
+class LostNodeReply(_message.Message):
+    __slots__ = ["released", "running", "unreached"]
+    RELEASED_FIELD_NUMBER: _ClassVar[int]
+    RUNNING_FIELD_NUMBER: _ClassVar[int]
+    UNREACHED_FIELD_NUMBER: _ClassVar[int]
+    released: int
+    running: bool
+    unreached: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, released: _Optional[int] = ..., running: bool = ..., unreached: _Optional[_Iterable[str]] = ...) -> None: ...
