@@ -1,5 +1,6 @@
 """A local cluster of real node processes."""
 
+import atexit
 import json
 import os
 import random
@@ -7,7 +8,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,7 +25,7 @@ class Cluster:
         self.folder = folder
         self.config = folder / "client.json"
         self.nodes: list[dict[str, Any]] = []
-        self.up("--port", str(free_ports(10 * NODES)), *options)
+        self.up("--port", str(free_ports()), *options)
 
     def up(self, *options: str) -> None:
         self.nodes = self._command("up", "--dir", str(self.folder), *options)["nodes"]
@@ -64,11 +65,16 @@ def eventually(attempt: Callable[[], T], *passing: type[Exception]) -> T:
     return attempt()
 
 
-def free_ports(count: int) -> int:
+def free_ports() -> int:
+    """Reserves each node's last port, which it does not use, as the Java tests do."""
     lowest, highest = map(int, os.environ.get("BRANCHGRAPH_PORTS", "10000-19999").split("-"))
     while True:
-        first = random.randrange(lowest, highest - count)
-        with suppress(OSError):
-            for port in range(first, first + count):
+        first = 10 * random.randrange(-(-lowest // 10), (highest + 1) // 10 - NODES + 1)
+        ports = range(first, first + 10 * NODES)
+        with suppress(OSError), ExitStack() as reserved:
+            for port in ports[9::10]:
+                reserved.enter_context(socket.create_server(("127.0.0.1", port)))
+            for port in set(ports) - set(ports[9::10]):
                 socket.create_server(("127.0.0.1", port)).close()
+            atexit.register(reserved.pop_all().close)
             return first

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import LAUNCHER, NODES, eventually, free_ports
+from cluster import LAUNCHER, eventually, free_ports
 from reading import props
 
 from branchgraph import Branch
@@ -44,7 +44,7 @@ class Reader:
 
     def shell(self, script: str) -> None:
         script = re.sub(r" --port \d+", "", NOT_RUN.sub("", script))
-        script = script.replace("branchgraph up", f"branchgraph up --port {free_ports(10 * NODES)}")
+        script = script.replace("branchgraph up", f"branchgraph up --port {free_ports()}")
         subprocess.run(["bash", "-ec", script], check=True)
         for name, value in re.findall(r"^export (\w+)=(\S+)", script, re.M):
             self._patch.setenv(name, value)

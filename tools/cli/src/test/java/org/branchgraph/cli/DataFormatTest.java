@@ -8,6 +8,7 @@ import static org.branchgraph.client.Isolation.STRONG;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
@@ -17,8 +18,11 @@ import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The node's address is part of its data, so it needs the ports from 17390.
  */
 class DataFormatTest {
+  private static final int PORT = 17390;
   private static final Map<String, String> DIGESTS =
       Map.of(
           "main", "33dfb19c05ac9427ac2e21c2d9fb1b04",
@@ -49,6 +54,17 @@ class DataFormatTest {
 
   @TempDir Path dir;
   private LocalCluster cluster;
+
+  /** Waits for another run of these tests on this machine. */
+  @BeforeAll
+  static void reservePorts() {
+    assertThat(Poll.until(Duration.ofMinutes(30), () -> Ports.reserve(PORT, 1))).isTrue();
+  }
+
+  @AfterAll
+  static void releasePorts() {
+    Ports.release(PORT, 1);
+  }
 
   private void unpack(String format) throws IOException {
     try (var zip =

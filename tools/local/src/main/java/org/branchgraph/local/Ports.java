@@ -57,7 +57,8 @@ public final class Ports {
     }
   }
 
-  private static boolean reserve(int first, int nodes) {
+  /** As {@link #freeFor}, for these very ports. Returns false if any is taken. */
+  public static synchronized boolean reserve(int first, int nodes) {
     int reserved = 0;
     try {
       for (; reserved < nodes; reserved++) {
